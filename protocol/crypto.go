@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"runtime"
@@ -34,12 +35,31 @@ const HashDomain = "relay/2"
 // Digest is H: it hashes a tag and the canonical encoding of some fields. Each use
 // has its own tag, so that nothing hashed or signed for one serves another.
 func Digest(tag string, fields ...any) Hash {
+	return sum(wire.AppendCanonical(tagged(make([]byte, 0, 640), tag), fields...)) // Nearly all fit on the stack.
+}
+
+// Every node takes a few digests for each hop, and those spell their fields out with these, which takes half as long as Digest.
+
+func tagged(buf []byte, tag string) []byte {
+	return append(append(append(buf, byte(len(HashDomain)+1+len(tag))), HashDomain+" "...), tag...)
+}
+
+func measured[T string | []byte](buf []byte, data T) []byte {
+	return append(binary.BigEndian.AppendUint32(buf, uint32(len(data))), data...)
+}
+
+func bit(on bool) byte {
+	if on {
+		return 1
+	}
+	return 0
+}
+
+func sum(buf []byte) Hash {
 	if counting.Load() { // Threads that hash side by side would fight over the counter.
 		digests.Add(1)
 	}
-	buf := append(make([]byte, 0, 640), byte(len(HashDomain)+1+len(tag))) // Nearly all fit on the stack.
-	buf = append(append(buf, HashDomain+" "...), tag...)
-	return sha256.Sum256(wire.AppendCanonical(buf, fields...))
+	return sha256.Sum256(buf)
 }
 
 var (

@@ -66,8 +66,11 @@ func ParseUUID(key string) (uuid [16]byte, ok bool) {
 // Find asks for the latest attempt under the slot's key.
 func (s Slot) Find() *Find { return &Find{Payer: s.Payer, Key: s.Key, Time: s.Time} }
 
-// On returns the ID of the escrow in this slot of a ledger.
-func (s Slot) On(ledger string) EscrowID { return EscrowID(Digest("escrow", &ledger, &s)) }
+// On returns the ID of the escrow in this slot of a ledger. It is the Digest of both, with the tag "escrow".
+func (s Slot) On(ledger string) EscrowID {
+	buf := append(measured(measured(tagged(make([]byte, 0, 128), "escrow"), ledger), s.Payer), s.Key[:]...)
+	return EscrowID(sum(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buf, uint64(s.Time)), uint64(s.Attempt))))
+}
 
 // Onward is the slot in which a connector forwards this escrow, if its terms need no consents: see Terms.Onward.
 // The key is the escrow's ID, so an executed outgoing escrow says what to claim, with no letter and no memory.

@@ -137,7 +137,7 @@ type Changes struct {
 	// Settled names such escrows, due or not, that are no longer held, if the change that says so must wait its turn.
 	Settled []EscrowID
 
-	Briefs []Brief // In order of Cursor, by which they are merged with Escrows.
+	Briefs []byte // As AppendBriefs packs them. They are in order of Cursor, by which they are merged with Escrows.
 	Seals  []Seal
 	// Done has tags, as varints. Each stands for a Reply with no refusal and no body, which follows these changes.
 	Done []byte
@@ -149,29 +149,6 @@ type Changes struct {
 	// Payouts is for the ledger's wallet, if any of these changes is the execution of a universal last hop from another origin.
 	Payouts *Payouts
 	Frozen  bool // The account can pay nothing. It counts when Balance does.
-}
-
-// A Brief is a change that the watcher can fill in from what it has kept. It is one of three things:
-//
-//   - Prepared, with a Tag: the watcher's own Kept request has made the escrow.
-//   - Prepared, with no Tag: the escrow is the one in Escrows with the same cursor.
-//   - Executed or Refunded: the escrow is the one in Place, which is then empty.
-//
-// A prepared one is to be kept in Place, unless that is zero. Places count from 1, and are first used in order.
-type Brief struct {
-	Cursor     uint64
-	State      State
-	Place      int
-	At         Instant // When it was prepared or settled.
-	Tag        uint64
-	Escrow     EscrowID // With a Tag.
-	Acceptance *Proof
-	Seal       int // Which of Seals its certificate has, from 1.
-	Path       []Hash
-}
-
-func (m *Brief) Code(c *wire.Coder) {
-	c.Fields(&m.Cursor, &m.State, &m.Place, &m.At, &m.Tag, &m.Escrow, wire.Optional(&m.Acceptance), &m.Seal, wire.List(&m.Path))
 }
 
 // A Notice is what a payee must know of a held escrow, to tell whether a claim for it is true and cannot wait.
@@ -191,7 +168,7 @@ func (m *Changes) Complete() bool { return m.Live && m.Older == 0 }
 
 func (m *Changes) Code(c *wire.Coder) {
 	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance, &m.Older,
-		wire.List(&m.Due), wire.List(&m.Settled), wire.List(&m.Briefs), wire.List(&m.Seals), &m.Done, wire.List(&m.Recorded), &m.Missed,
+		wire.List(&m.Due), wire.List(&m.Settled), &m.Briefs, wire.List(&m.Seals), &m.Done, wire.List(&m.Recorded), &m.Missed,
 		wire.Optional(&m.Payouts), &m.Frozen)
 }
 

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -59,8 +60,15 @@ func (t *Terms) Code(c *wire.Coder) {
 	c.Fields(&t.Mode, &t.Committee, &t.Deadline, &t.Receiver, &t.Details, &t.Parties, &t.Consents, &t.Prompt)
 }
 
-// ID names the payment.
-func (t *Terms) ID() PaymentID { return PaymentID(Digest("terms", t)) }
+// ID names the payment. It is the Digest of the terms, with the tag "terms".
+func (t *Terms) ID() PaymentID {
+	if t.Receiver.Kind != Ed25519 || t.Receiver.Value == [32]byte{} {
+		return PaymentID(Digest("terms", t))
+	}
+	buf := append(append(tagged(make([]byte, 0, 192), "terms"), byte(t.Mode)), t.Committee[:]...)
+	buf = measured(append(binary.BigEndian.AppendUint64(buf, uint64(t.Deadline)), byte(Ed25519)), t.Receiver.Value[:])
+	return PaymentID(sum(append(append(append(append(buf, t.Details[:]...), t.Parties[:]...), t.Consents[:]...), bit(t.Prompt))))
+}
 
 // Signer is the receiver's key, if the terms are Valid.
 func (t *Terms) Signer() PublicKey { return t.Receiver.Value }

@@ -46,7 +46,8 @@ func (k *SealingKey) Open(to, sealed []byte, b Binding) (_ []byte, ok bool) {
 }
 
 func (k *SealingKey) tagOf(plain []byte, b *Binding) Hash {
-	return Digest("sealed", &k.tag, &b.Payment, &b.Escrow, &b.Beside, &plain)
+	buf := append(append(append(tagged(make([]byte, 0, 448), "sealed"), k.tag[:]...), b.Payment[:]...), b.Escrow[:]...)
+	return sum(measured(measured(buf, b.Beside), plain))
 }
 
 func (k *SealingKey) xor(to, tag, text []byte) []byte {

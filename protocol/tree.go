@@ -1,10 +1,6 @@
 package protocol
 
-import (
-	"crypto/sha256"
-
-	"example.com/relay/protocol/wire"
-)
+import "example.com/relay/protocol/wire"
 
 // MaxPath bounds the hashes in a Merkle path.
 const MaxPath = 32
@@ -60,11 +56,10 @@ func parent(a, b Hash) Hash {
 	if a.Compare(b) > 0 {
 		a, b = b, a
 	}
-	digests.Add(1)
 	var buf [65]byte
 	copy(buf[1:], a[:])
 	copy(buf[33:], b[:])
-	return sha256.Sum256(buf[:])
+	return sum(buf[:])
 }
 
 // A Proof shows that a key signed a leaf, as one of a batch.

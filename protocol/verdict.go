@@ -14,8 +14,10 @@ type Verdict struct {
 
 func (v *Verdict) Code(c *wire.Coder) { c.Fields(&v.Payment, &v.Execute) }
 
-// Leaf is the verdict's place in a Merkle tree.
-func (v Verdict) Leaf() Hash { return Digest("verdict", &v.Payment, &v.Execute) }
+// Leaf is the verdict's place in a Merkle tree. It is the Digest of the verdict, with the tag "verdict".
+func (v Verdict) Leaf() Hash {
+	return sum(append(append(tagged(make([]byte, 0, 64), "verdict"), v.Payment[:]...), bit(v.Execute)))
+}
 
 // NewTree builds the tree of some verdicts, followed by any other leaves. It needs one leaf at least.
 func NewTree(verdicts []Verdict, others ...Hash) Tree {
@@ -74,6 +76,16 @@ func (s *Seal) Statement(root Hash) Hash {
 
 // Digest names a seal, with its votes.
 func (s *Seal) Digest() Hash { return Digest("whole seal", s) }
+
+// Equal reports whether two seals have the very same votes.
+func (s *Seal) Equal(other *Seal) bool {
+	if s.Committee != other.Committee || s.Fast != other.Fast || s.Epoch != other.Epoch || s.Height != other.Height || len(s.Votes) != len(other.Votes) {
+		return false
+	}
+	return len(s.Votes) == 0 || &s.Votes[0] == &other.Votes[0] || slices.EqualFunc(s.Votes, other.Votes, func(a, b Vote) bool {
+		return a.Member == b.Member && a.Signature == b.Signature && slices.Equal(a.Path, b.Path)
+	})
+}
 
 // Need is how many votes a seal of this kind has at least.
 func (s *Seal) Need(c *Committee) int {

@@ -36,7 +36,7 @@ func (l *leader) mayWait(c *caller) bool {
 	// A connector takes a ledger to be slow once an answer has taken half of the worst delay.
 	ticks := min(quietTicks, int(l.ledger.Bounds().Worst()/8/TickEvery))
 	switch q := &s.quiet; {
-	case l.ticks-q.since >= ticks, q.refunds, len(s.escrows) >= maxQuiet:
+	case l.ticks-q.since >= ticks, q.refunds, s.writer.Len() >= maxQuiet:
 		return false
 	case s.incomplete(), s.backlog.queue.Len() > 0, !l.open(s):
 		return false

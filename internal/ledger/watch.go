@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -52,8 +51,8 @@ type stream struct {
 	noticed protocol.Instant // It has had notice of the escrows that expire before this.
 
 	next    *protocol.Changes // What there is to send, or nil,
-	escrows []abridge.Change  // except for these, which must be put in order first.
-	writer  abridge.Writer
+	writer  abridge.Writer    // but for its changes, which are here.
+	payouts []protocol.Hash   // The leaves of its Payouts.
 	size    int
 	urgent  bool
 	quiet   quiet
@@ -150,33 +149,17 @@ func (l *leader) sendChanges(c *caller) {
 			s.next.Balance, s.next.Frozen = balance.Available, balance.Standing == protocol.Frozen
 		}
 	}
-	s.next.Payouts = l.payouts(c)
-	s.writer.Write(s.next, s.inOrder())
-	if len(s.next.Briefs) > 0 && node.Tracing() {
-		for i := range s.escrows {
-			node.TraceChange("to", c.name, &s.escrows[i].Escrow)
-		}
+	if s.payouts != nil {
+		s.next.Payouts = l.key.SignPayouts(s.payouts)
 	}
+	s.writer.Finish(s.next)
 	l.send(c, s.next, !s.urgent)
 	for _, reply := range s.overtaking {
 		l.out.Send(c.name, reply)
 	}
 	s.overtaking = nil
 	l.mark(c)
-	clear(s.escrows)
-	s.next, s.escrows, s.size, s.urgent = nil, s.escrows[:0], 0, false
-}
-
-// inOrder returns each of the changes for the next message once, by cursor. Most come so.
-func (s *stream) inOrder() []abridge.Change {
-	for i := 1; i < len(s.escrows); i++ {
-		if s.escrows[i].Cursor <= s.escrows[i-1].Cursor {
-			slices.SortStableFunc(s.escrows, func(a, b abridge.Change) int { return cmp.Compare(a.Cursor, b.Cursor) })
-			s.escrows = slices.CompactFunc(s.escrows, func(a, b abridge.Change) bool { return a.Cursor == b.Cursor })
-			break
-		}
-	}
-	return s.escrows
+	s.next, s.payouts, s.size, s.urgent = nil, nil, 0, false
 }
 
 // keptTag is the tag by which a stream may name the escrow that a request prepares, or zero.
@@ -201,25 +184,28 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 		l.changes(c, true) // The wallet may read the record in its history, and wait for the stream's cursor to pass that.
 		return 0
 	}
-	s.escrows = append(s.escrows, abridge.Change{})
-	view := &s.escrows[len(s.escrows)-1]
-	view.Escrow, view.Unsure = *e, window.Restored() && e.PreparedAt <= window.Began
-	view.Conceal(p.payer && !s.Bare, p.payee && !s.Bare)
-	if len(view.Route.Letters) == 1 && !c.operator {
-		view.Route.Stub = nil // Only a connector passes that on.
+	view := abridge.View{Payer: p.payer && !s.Bare, Payee: p.payee && !s.Bare, Unsure: window.Restored() && e.PreparedAt <= window.Began}
+	if view.Payer && s.Proofs {
+		view.Certificate = e.Certificate
 	}
-	if !p.payer || !s.Proofs || s.Bare {
-		view.Certificate = nil
+	if view.Payer && !(c.connector && e.Terms.Mode == protocol.Atomic) { // That has no receipt to make, and nothing to claim.
+		view.Acceptance = e.Acceptance
 	}
-	if !p.payer || s.Bare || c.connector && e.Terms.Mode == protocol.Atomic {
-		view.Acceptance = nil // It has no receipt to make, and nothing to claim.
-	}
-	switch {
-	case e.State != protocol.Prepared || s.Bare:
-	case p.payee && e.Terms.NeedsConsents() && !c.connector:
-		view.Barred, view.Consents = l.book.Barred(e.Terms.ID()), l.book.Consents(e.ID)
-	case !p.payee && c == l.applying && s.writer.Places > 0:
+	if e.State == protocol.Prepared && !s.Bare && !p.payee && c == l.applying && s.writer.Places > 0 {
 		view.Tag = l.keptTag
+	}
+	whole := s.writer.Add(e, &view)
+	if whole != nil && len(whole.Route.Letters) == 1 && !c.operator {
+		whole.Route.Stub = nil // Only a connector passes that on.
+	}
+	if e.State == protocol.Prepared && view.Payee && e.Terms.NeedsConsents() && !c.connector {
+		whole.Barred, whole.Consents = l.book.Barred(e.Terms.ID()), l.book.Consents(e.ID)
+	}
+	if view.Payee && c.vouchedFor(e) {
+		s.payouts = append(s.payouts, protocol.PayoutLeaf(e.ID, e.Terms.ID()))
+	}
+	if s.writer.Places > 0 && node.Tracing() {
+		node.TraceChange("to", c.name, e)
 	}
 	// A payment waits on a connector to forward an escrow, or to claim with a
 	// signature. All its other news can share a wake-up.
@@ -230,11 +216,20 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 		m.Recorded = append(m.Recorded, e.Terms.ID())
 	}
 	s.quiet.add(e)
-	size := book.Size(&view.Escrow)
-	if s.size += size; s.writer.Shortens(view) {
-		size += briefSize - book.Size(&view.Prepare)
+	if whole != nil {
+		size := book.Size(whole)
+		s.size += size
+		return size
 	}
-	return size
+	proofs := book.SizeOfProofs(view.Acceptance, view.Certificate)
+	s.size += book.LeastSize + proofs
+	return briefSize + proofs
+}
+
+// vouchedFor reports whether a caller is our wallet, and an escrow that pays it is a universal last hop that has executed.
+// If this ledger is destroyed, our word for that lets the payment's origin claim the earlier hops.
+func (c *caller) vouchedFor(e *protocol.Escrow) bool {
+	return c.wallet && !c.waits && e.State == protocol.Executed && e.Terms.Mode == protocol.Universal && len(e.Route.Letters) == 1 && e.Route.Origin != c.name
 }
 
 // audience yields the callers with streams that should see an escrow, and what each is to it.

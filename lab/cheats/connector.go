@@ -102,7 +102,7 @@ func (c *connector) sift(now protocol.Instant, leader string, m protocol.Changes
 
 // readBriefs takes proofs to replay from a message, and forgets the honest payments that have ended.
 func (c *connector) readBriefs(leader string, m *protocol.Changes) {
-	for _, b := range m.Briefs {
+	for _, b := range m.EveryBrief() {
 		at := place{leader, b.Place}
 		if b.Acceptance != nil {
 			c.signature = &b.Acceptance.Signature

@@ -22,7 +22,7 @@ func TestAConnectorWaitsOnlyForNewsOfLittleMoneyAndOnlyBriefly(t *testing.T) {
 			var waits []time.Duration
 			d.listener = func(from *machine, e node.Envelope) {
 				if m, ok := e.Message.(*protocol.Changes); ok && from.Name == "C/0" && e.To == "c1" {
-					for _, b := range m.Briefs {
+					for _, b := range m.EveryBrief() {
 						if b.State != protocol.Prepared {
 							waits = append(waits, from.clock().Sub(b.At))
 						}

@@ -43,7 +43,7 @@ func (ts *taps) restore(from *machine, e node.Envelope) wire.Value {
 			break
 		}
 		t := ts.between(from.Name, e.To)
-		if t.ledger, t.briefs = from.Ledger, m.Briefs; !t.reader.Read(m, t) {
+		if t.ledger, t.briefs = from.Ledger, m.EveryBrief(); !t.reader.Read(m, t) {
 			from.breach("a stream can be read", "%s tells %s of a request that it never made", from.Name, e.To)
 		}
 		whole := *m

@@ -111,7 +111,7 @@ func (r *reader) compact(fields []field, base unsafe.Pointer) {
 				*(*uint8)(p) = uint8(n)
 			}
 		case text:
-			setText(f, p, r.take(r.shortest()))
+			r.setText(f, p, r.take(r.shortest()))
 		case blob:
 			r.setBlob(p, r.take(r.shortest()))
 		case array, sized, publicKey:

@@ -7,11 +7,17 @@ import (
 
 // A reader is the state of one decoding. Once it has met something bad, it reads nothing more.
 type reader struct {
+	decoding
+	names Names // They outlast it.
+}
+
+type decoding struct {
 	buf     []byte
 	bad     bool
 	inPlace bool // A []byte may be part of the input.
 	depth   int  // Of messages within messages.
 	left    budget
+	spare   []byte     // Room for the items of a list of bytes.
 	key     ed25519Key // A public key is read into this first.
 }
 
@@ -34,7 +40,7 @@ func (r *reader) finish() (left budget, err error) {
 	if left = r.left; r.bad || len(r.buf) > 0 {
 		err = ErrMalformed
 	}
-	*r = reader{}
+	r.decoding = decoding{}
 	readers.Put(r)
 	return left, err
 }
@@ -60,11 +66,11 @@ func (r *reader) take(n uint64) (b []byte) {
 	return b
 }
 
-func setText(f *field, p unsafe.Pointer, data []byte) {
+func (r *reader) setText(f *field, p unsafe.Pointer, data []byte) {
 	if f.n != 0 && len(data) > int(f.n) {
 		*(*string)(p) = f.instead
 	} else if len(data) > 0 {
-		*(*string)(p) = string(data)
+		*(*string)(p) = r.names.Of(data)
 	}
 }
 
@@ -73,6 +79,9 @@ func (r *reader) setBlob(p unsafe.Pointer, data []byte) {
 	case len(data) == 0:
 	case r.inPlace:
 		*(*[]byte)(p) = data
+	case len(data) <= len(r.spare):
+		n := copy(r.spare, data)
+		*(*[]byte)(p), r.spare = r.spare[:n:n], r.spare[n:]
 	default:
 		own := make([]byte, len(data))
 		copy(own, data)

@@ -15,6 +15,9 @@ import (
 const (
 	itemSize = 64 // The bytes of work that count as one item.
 	stepWork = 4  // The work of stepping over a record.
+	hashSize = 32
+	// mostShared is a route's letters. Whoever keeps one item of a list keeps all that share its array.
+	mostShared = 12 << 10
 )
 
 // Unmarshal fills the zero structure v from protobuf that another party sent, and keeps no reference to data.
@@ -48,7 +51,10 @@ func (r *reader) records(data []byte, fields []field, base unsafe.Pointer) {
 	var kinded *field // Its length depends on another field, so it is filled last.
 	var kindedData []byte
 	for len(data) > 0 && !r.bad {
-		tag, n, end := r.split(data)
+		tag, n, end := splitShort(data)
+		if end == 0 {
+			tag, n, end = r.split(data)
+		}
 		from, record := data, data[:end]
 		data = data[end:]
 		i := tag>>3 - 1
@@ -67,6 +73,10 @@ func (r *reader) records(data []byte, fields []field, base unsafe.Pointer) {
 				r.record(&f.of.use[0], unsafe.Add(first, uintptr(count-1)*f.of.size), tag, n, record)
 			}
 		case !r.require(!again):
+		case f.shape <= signed && typeOf(tag) == protowire.VarintType: // This and the next are most records, and spare a call.
+			*(*uint64)(p) = n
+		case f.shape == array && f.n == hashSize && n == hashSize && typeOf(tag) == protowire.BytesType:
+			*(*[hashSize]byte)(p) = [hashSize]byte(record[end-hashSize:])
 		case !f.kinded:
 			r.record(f, p, tag, n, record)
 		case r.require(typeOf(tag) == protowire.BytesType):
@@ -78,19 +88,28 @@ func (r *reader) records(data []byte, fields []field, base unsafe.Pointer) {
 	}
 }
 
-// makeRoom leaves a list empty, with a capacity for all of its items among some records.
+// makeRoom leaves a list empty, with a capacity for all of its items among some records. Items that are bytes will share one array.
 func (r *reader) makeRoom(f *field, p unsafe.Pointer, records []byte, number uint64) bool {
-	n := 0
-	for len(records) > 0 && !r.bad && r.spend(0, stepWork) {
-		tag, _, end := r.split(records)
+	count, steps, bytes := 0, 0, 0
+	for ; len(records) > 0 && !r.bad; steps++ {
+		tag, n, end := splitShort(records)
+		if end == 0 {
+			tag, n, end = r.split(records)
+		}
 		if records = records[end:]; tag>>3 == number {
-			n++
+			count++
+		}
+		if tag == number<<3|uint64(protowire.BytesType) {
+			bytes += int(n)
 		}
 	}
-	if r.bad || !r.spend(n, n*int(f.of.size)) {
+	if r.bad || !r.spend(count, count*int(f.of.size)+steps*stepWork) {
 		return false
 	}
-	f.grow(p, n)
+	if f.of.use[0].shape == blob && bytes <= mostShared {
+		r.spare = make([]byte, bytes)
+	}
+	f.grow(p, count)
 	items := (*[]struct{})(p)
 	*items = (*items)[:0]
 	return true
@@ -117,9 +136,8 @@ func (r *reader) record(f *field, p unsafe.Pointer, tag, n uint64, record []byte
 			*(*uint8)(p) = uint8(n)
 		}
 	case text:
-		if r.require(utf8.Valid(data)) {
-			setText(f, p, data)
-		}
+		r.setText(f, p, data)
+		r.require(utf8.Valid(data))
 	case blob:
 		r.setBlob(p, data)
 	case array, sized:
@@ -163,6 +181,17 @@ func (r *reader) fill(f *field, p unsafe.Pointer, data []byte) {
 }
 
 func typeOf(tag uint64) protowire.Type { return protowire.Type(tag & 7) }
+
+// splitShort is split for a record whose tag, and value or length, are a byte each. For any other the end is zero.
+func splitShort(data []byte) (tag, n uint64, end int) {
+	if len(data) < 2 || data[0]&0x85|data[1]&0x80 != 0 || data[0] < 8 {
+		return 0, 0, 0
+	}
+	if end = 2 + int(data[1])*int(data[0]>>1&1); end > len(data) {
+		end = 0
+	}
+	return uint64(data[0]), uint64(data[1]), end
+}
 
 // split finds the end of the first record, its tag, and its value or else the length of its contents. All are zero if it is bad.
 func (r *reader) split(data []byte) (tag, n uint64, end int) {

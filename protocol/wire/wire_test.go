@@ -288,3 +288,16 @@ func TestALinkTakesWhatAnHonestPeerPassesOn(t *testing.T) {
 		t.Error("a reader that charges only for bytes took it too")
 	}
 }
+
+func TestNamesThatAreAlikeStayApart(t *testing.T) {
+	var names Names
+	for length := range 20 {
+		for differs := range length + 1 {
+			name := bytes.Repeat([]byte{'a'}, length+1)
+			name[differs] = 'b'
+			if name = name[:length]; names.Of(name) != string(name) {
+				t.Errorf("%q came back as %q", name, names.Of(name))
+			}
+		}
+	}
+}

@@ -4,130 +4,156 @@
 package abridge
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 )
 
-// A Change is an escrow as one watcher may see it.
-type Change struct {
-	protocol.Escrow
-	Tag uint64 // Of the watcher's Kept request that has just prepared it, if the watcher is only its payer.
+// A View is how one watcher may see a change.
+type View struct {
+	Payer, Payee bool // As for Conceal.
+	Acceptance   *protocol.Proof
+	Certificate  *protocol.Certificate
+	Tag          uint64 // Of the watcher's Kept request that has just prepared it, if the watcher is only its payer.
 	// Unsure says that the slot may come to hold another escrow, or this one be shown otherwise. It is then sent whole, and not kept.
 	Unsure bool
 }
 
+// settles reports whether an escrow follows from what is kept of it.
+func (v *View) settles(e *protocol.Escrow) bool {
+	return e.State == protocol.Executed || e.State == protocol.Refunded && (!v.Payee || len(e.Route.Letters) == 1 || e.Route.Origin == "" && e.Route.Size() == 0)
+}
+
 // A Writer is the ledger's end of one stream. The zero value abridges no settlement.
 type Writer struct {
-	Places int // How many the watcher has.
-	kept   map[protocol.EscrowID]int
-	free   []int
+	Places int                 // How many the watcher has.
+	kept   map[uint64]int32    // By the start of the ID. An escrow that begins as a kept one does gets no place.
+	ids    []protocol.EscrowID // By place, less one.
+	free   []int32
+
+	// The rest is of the next message.
+	whole      []protocol.Escrow
+	briefs     []protocol.Brief
+	seals      []protocol.Seal
+	freed      []int32 // They are used again only in the message after, since this one may have to be put in order.
+	last       uint64
+	disordered bool
+	changes    int
+	usual      int // How many whole escrows the last message with any had.
 }
 
-// Shortens reports whether a change is likely to go as a Brief.
-func (w *Writer) Shortens(c *Change) bool {
-	return !c.Unsure && (c.Tag != 0 || settles(&c.Escrow) && w.kept[c.ID] != 0)
-}
+// Len counts the changes that have been added to the next message.
+func (w *Writer) Len() int { return w.changes }
 
-// settles reports whether an escrow follows from what is kept of it.
-func settles(e *protocol.Escrow) bool {
-	return e.State == protocol.Executed || e.State == protocol.Refunded && (len(e.Route.Letters) == 1 || e.Route.Origin == "" && e.Route.Size() == 0)
-}
-
-// Write puts changes, which are in order of cursor, in a message.
-func (w *Writer) Write(m *protocol.Changes, changes []Change) {
-	for i := range changes {
-		w.expect(warm.Next(changes, i))
-		c := &changes[i]
-		b := protocol.Brief{Cursor: c.Cursor, State: c.State}
-		if c.State == protocol.Prepared && !c.Unsure {
-			b.Place = w.keep(c.ID)
-		} else if place := w.release(c.ID); !c.Unsure && settles(&c.Escrow) {
-			b.Place = place
-		}
-		switch {
-		case c.Tag != 0 && !c.Unsure:
-			b.Tag, b.Escrow, b.At = c.Tag, c.ID, c.PreparedAt
-		case c.State != protocol.Prepared && b.Place != 0:
-			b.At, b.Acceptance = c.SettledAt, c.Acceptance
-			if c.Certificate != nil {
-				b.Seal, b.Path = sealIn(m, &c.Certificate.Seal), c.Certificate.Path
-			}
-		default:
-			if m.Escrows == nil {
-				m.Escrows = make([]protocol.Escrow, 0, 1+w.likelyWhole(changes[i+1:]))
-			}
-			m.Escrows = append(m.Escrows, c.Escrow)
-		}
-		if b.Place != 0 || b.Tag != 0 {
-			m.Briefs = append(slices.Grow(m.Briefs, len(changes)-i), b)
-		}
+// Add puts a change in the next message. If it goes whole, Add returns the copy, from which the caller may yet take more.
+func (w *Writer) Add(e *protocol.Escrow, v *View) (whole *protocol.Escrow) {
+	w.disordered, w.last, w.changes = w.disordered || e.Cursor <= w.last, e.Cursor, w.changes+1
+	b := protocol.Brief{Cursor: e.Cursor, State: e.State}
+	if e.State == protocol.Prepared && !v.Unsure {
+		b.Place = w.keep(&e.ID)
+	} else if place := w.release(&e.ID); !v.Unsure && v.settles(e) {
+		b.Place = place
 	}
-}
-
-// expect looks up a group with nothing in between, so that the processor waits for their memory together.
-func (w *Writer) expect(changes []Change) {
-	for i := range changes {
-		_ = w.kept[changes[i].ID]
-	}
-}
-
-func (w *Writer) likelyWhole(changes []Change) (n int) {
-	for i := range changes {
-		if c := &changes[i]; w.Places == 0 || c.Tag == 0 && (c.State == protocol.Prepared || c.Terms.Mode == protocol.Plain) {
-			n++
+	switch {
+	case v.Tag != 0 && !v.Unsure:
+		b.Tag, b.Escrow, b.At = v.Tag, e.ID, e.PreparedAt
+	case e.State != protocol.Prepared && b.Place != 0:
+		b.At, b.Acceptance = e.SettledAt, v.Acceptance
+		if v.Certificate != nil {
+			b.Seal, b.Path = w.number(&v.Certificate.Seal), v.Certificate.Path
 		}
+	default:
+		if len(w.whole) == cap(w.whole) {
+			w.whole = slices.Grow(w.whole, 2*w.usual)
+		}
+		w.whole = append(w.whole, *e)
+		whole = &w.whole[len(w.whole)-1]
+		whole.Acceptance, whole.Certificate = v.Acceptance, v.Certificate
+		whole.Conceal(v.Payer, v.Payee)
 	}
-	return n
+	if b.Place != 0 || b.Tag != 0 {
+		w.briefs = append(w.briefs, b)
+	}
+	return whole
 }
 
-// keep returns an escrow's place, or zero if all are taken.
-func (w *Writer) keep(id protocol.EscrowID) int {
-	place := w.kept[id]
+// Finish puts each of the changes in a message once, in order of cursor.
+func (w *Writer) Finish(m *protocol.Changes) {
+	if w.disordered {
+		w.sort()
+	}
+	m.Briefs, m.Seals = protocol.AppendBriefs(nil, w.briefs), w.seals
+	if n := len(w.whole); n > 0 {
+		m.Escrows, w.whole, w.usual = w.whole[:n:n], w.whole[n:], min(n, mostUsual)
+	}
+	clear(w.briefs)
+	w.free = append(w.free, w.freed...)
+	w.briefs, w.seals, w.freed, w.last, w.disordered, w.changes = w.briefs[:0], nil, w.freed[:0], 0, false, 0
+}
+
+// mostUsual bounds the room that is made for escrows which may not come.
+const mostUsual = 128
+
+func (w *Writer) sort() {
+	slices.SortStableFunc(w.briefs, func(a, b protocol.Brief) int { return cmp.Compare(a.Cursor, b.Cursor) })
+	w.briefs = slices.CompactFunc(w.briefs, func(a, b protocol.Brief) bool { return a.Cursor == b.Cursor })
+	slices.SortStableFunc(w.whole, func(a, b protocol.Escrow) int { return cmp.Compare(a.Cursor, b.Cursor) })
+	w.whole = slices.CompactFunc(w.whole, func(a, b protocol.Escrow) bool { return a.Cursor == b.Cursor })
+	w.whole = slices.DeleteFunc(w.whole, func(e protocol.Escrow) bool {
+		i, found := slices.BinarySearchFunc(w.briefs, e.Cursor, func(b protocol.Brief, cursor uint64) int { return cmp.Compare(b.Cursor, cursor) })
+		return found && (w.briefs[i].Tag != 0 || w.briefs[i].State != protocol.Prepared)
+	})
+}
+
+func startOf(id *protocol.EscrowID) uint64 { return binary.LittleEndian.Uint64(id[:]) }
+
+// keep returns an escrow's place, or zero if it can have none.
+func (w *Writer) keep(id *protocol.EscrowID) int {
+	place := w.kept[startOf(id)]
 	switch last := len(w.free) - 1; {
-	case place != 0 || len(w.kept) >= w.Places:
-		return place
+	case place != 0 && w.ids[place-1] == *id:
+		return int(place)
+	case place != 0, last < 0 && len(w.ids) >= w.Places:
+		return 0
 	case last >= 0:
 		place, w.free = w.free[last], w.free[:last]
+		w.ids[place-1] = *id
 	default:
-		place = len(w.kept) + 1
+		w.ids = append(w.ids, *id)
+		place = int32(len(w.ids))
 	}
 	if w.kept == nil {
-		w.kept = map[protocol.EscrowID]int{}
+		w.kept = map[uint64]int32{}
 	}
-	w.kept[id] = place
-	return place
+	w.kept[startOf(id)] = place
+	return int(place)
 }
 
-func (w *Writer) release(id protocol.EscrowID) int {
-	place := w.kept[id]
-	if place != 0 {
-		delete(w.kept, id)
-		w.free = append(w.free, place)
+func (w *Writer) release(id *protocol.EscrowID) int {
+	place := w.kept[startOf(id)]
+	if place == 0 || w.ids[place-1] != *id {
+		return 0
 	}
-	return place
+	delete(w.kept, startOf(id))
+	w.freed = append(w.freed, place)
+	return int(place)
 }
 
 // recentSeals is how many are compared with the next. The escrows that one seal settles come together.
 const recentSeals = 4
 
-// sealIn returns a seal's number in a message.
-func sealIn(m *protocol.Changes, s *protocol.Seal) int {
-	for i := len(m.Seals); i > max(len(m.Seals)-recentSeals, 0); i-- {
-		if sameSeal(&m.Seals[i-1], s) {
+// number returns a seal's in the next message.
+func (w *Writer) number(s *protocol.Seal) int {
+	for i := len(w.seals); i > max(len(w.seals)-recentSeals, 0); i-- {
+		if w.seals[i-1].Equal(s) {
 			return i
 		}
 	}
-	m.Seals = append(m.Seals, *s)
-	return len(m.Seals)
-}
-
-func sameSeal(a, b *protocol.Seal) bool {
-	return a.Committee == b.Committee && a.Fast == b.Fast && a.Epoch == b.Epoch && a.Height == b.Height &&
-		slices.EqualFunc(a.Votes, b.Votes, func(x, y protocol.Vote) bool {
-			return x.Member == y.Member && x.Signature == y.Signature && slices.Equal(x.Path, y.Path)
-		})
+	w.seals = append(w.seals, *s)
+	return len(w.seals)
 }
 
 // A Reader is the watcher's end of one stream.
@@ -152,31 +178,39 @@ type Requests interface {
 // Read restores a message's changes. If it names a request that is no longer known, Read returns false, and the stream must begin again.
 func (r *Reader) Read(m *protocol.Changes, own Requests) bool {
 	r.Clear()
-	whole := m.Escrows
-	for i := range m.Briefs {
-		r.expect(warm.Next(m.Briefs, i))
-		b := &m.Briefs[i]
-		for ; len(whole) > 0 && whole[0].Cursor <= b.Cursor; whole = whole[1:] {
-			r.add(&whole[0])
-		}
-		switch {
-		case b.State != protocol.Prepared:
-			r.settle(b, m.Seals)
-			continue
-		case b.Tag != 0:
-			p := own.Prepared(b.Tag)
-			if p == nil {
+	var room [warm.Group]protocol.Brief
+	whole, briefs := m.Escrows, protocol.ReadBriefs(m.Briefs)
+	for group := briefs.Next(room[:]); len(group) > 0; group = briefs.Next(room[:]) {
+		r.expect(group)
+		for i := range group {
+			b := &group[i]
+			for ; len(whole) > 0 && whole[0].Cursor <= b.Cursor; whole = whole[1:] {
+				r.add(&whole[0])
+			}
+			if b.State != protocol.Prepared {
+				r.settle(b, m.Seals)
+				continue
+			}
+			if b.Tag != 0 && !r.addOwn(b, own.Prepared(b.Tag)) {
 				return false
 			}
-			e := protocol.Escrow{ID: b.Escrow, Prepare: *p, Cursor: b.Cursor, PreparedAt: b.At}
-			e.Conceal(true, false)
-			r.add(&e)
+			r.keep(b)
 		}
-		r.keep(b)
 	}
 	for i := range whole {
 		r.add(&whole[i])
 	}
+	return true
+}
+
+func (r *Reader) addOwn(b *protocol.Brief, p *protocol.Prepare) bool {
+	if p == nil {
+		return false
+	}
+	r.Escrows, r.Payments = append(r.Escrows, protocol.Escrow{}), append(r.Payments, paymentOf(&p.Terms))
+	e := &r.Escrows[len(r.Escrows)-1]
+	e.ID, e.Prepare, e.Cursor, e.PreparedAt = b.Escrow, *p, b.Cursor, b.At
+	e.Conceal(true, false)
 	return true
 }
 
@@ -189,20 +223,23 @@ func (r *Reader) expect(briefs []protocol.Brief) {
 }
 
 func (r *Reader) add(e *protocol.Escrow) {
-	var payment protocol.PaymentID
-	if e.Terms.Mode != protocol.Plain {
-		payment = e.Terms.ID()
+	r.Escrows, r.Payments = append(r.Escrows, *e), append(r.Payments, paymentOf(&e.Terms))
+}
+
+func paymentOf(t *protocol.Terms) (payment protocol.PaymentID) {
+	if t.Mode != protocol.Plain {
+		payment = t.ID()
 	}
-	r.Escrows, r.Payments = append(r.Escrows, *e), append(r.Payments, payment)
+	return payment
 }
 
 // keep puts the last escrow in its place. A ledger that lies can only leave the place empty, and so keep a change from us.
 func (r *Reader) keep(b *protocol.Brief) {
-	if b.Place < 1 || b.Place > min(r.Places, len(r.kept)+1) {
+	if b.Place < 1 || b.Place > r.Places {
 		return
 	}
-	if b.Place > len(r.kept) {
-		r.kept = append(r.kept, new(kept))
+	if r.kept = append(r.kept, make([]*kept, max(b.Place-len(r.kept), 0))...); r.kept[b.Place-1] == nil {
+		r.kept[b.Place-1] = new(kept)
 	}
 	k, last := r.kept[b.Place-1], len(r.Escrows)-1
 	if last < 0 || r.Escrows[last].Cursor != b.Cursor || !withinLimits(&r.Escrows[last]) {
@@ -219,7 +256,7 @@ func withinLimits(e *protocol.Escrow) bool {
 }
 
 func (r *Reader) settle(b *protocol.Brief, seals []protocol.Seal) {
-	if b.Place < 1 || b.Place > len(r.kept) || r.kept[b.Place-1].Cursor == 0 {
+	if b.Place < 1 || b.Place > len(r.kept) || r.kept[b.Place-1] == nil || r.kept[b.Place-1].Cursor == 0 {
 		return
 	}
 	k := r.kept[b.Place-1]

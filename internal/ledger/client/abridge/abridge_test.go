@@ -27,12 +27,37 @@ type side struct {
 	payer, payee bool
 }
 
-func (s side) shown() Change {
-	s.Conceal(s.payer, s.payee)
-	return Change{Escrow: s.Escrow, Unsure: s.Amount%16 == 0}
+// A change is an escrow, and how it is shown.
+type change struct {
+	protocol.Escrow
+	View
 }
 
-func (h *history) next() Change {
+func (s side) shown() change {
+	return change{s.Escrow, View{Payer: s.payer, Payee: s.payee, Acceptance: s.Acceptance, Certificate: s.Certificate, Unsure: s.Amount%16 == 0}}
+}
+
+func write(w *Writer, m *protocol.Changes, changes []change) {
+	for i := range changes {
+		w.Add(&changes[i].Escrow, &changes[i].View)
+	}
+	w.Finish(m)
+}
+
+// asFromABacklog mixes the changes of different escrows, and repeats a few.
+func (h *history) asFromABacklog(changes []change) (mixed []change) {
+	changes = slices.Clone(changes)
+	slices.SortStableFunc(changes, func(a, b change) int { return int(a.ID[0]) - int(b.ID[0]) })
+	for _, c := range changes {
+		if mixed = append(mixed, c); h.IntN(4) == 0 {
+			c.Tag = 0
+			mixed = append(mixed, c)
+		}
+	}
+	return mixed
+}
+
+func (h *history) next() change {
 	h.cursor++
 	if len(h.held) == 0 || h.IntN(2) == 0 {
 		return h.prepare()
@@ -52,7 +77,7 @@ func (h *history) next() Change {
 	return s.shown()
 }
 
-func (h *history) prepare() Change {
+func (h *history) prepare() change {
 	sides := 1 + h.IntN(3)
 	s := side{payer: sides&1 != 0, payee: sides&2 != 0, Escrow: protocol.Escrow{Cursor: h.cursor, PreparedAt: protocol.Instant(h.cursor)}}
 	s.Prepare = protocol.Prepare{
@@ -74,17 +99,22 @@ func TestAReaderGivesBackWhatItsWriterWasGiven(t *testing.T) {
 		h := &history{Rand: rand.New(rand.NewPCG(1, uint64(places))), sent: requests{}}
 		w, r, whole, all := Writer{Places: places}, Reader{Places: places}, 0, 0
 		for range 500 {
-			changes := make([]Change, h.IntN(20))
+			changes := make([]change, h.IntN(20))
 			for i := range changes {
 				changes[i] = h.next()
 			}
 			var sent, got protocol.Changes
-			w.Write(&sent, changes)
+			if h.IntN(3) == 0 {
+				write(&w, &sent, h.asFromABacklog(changes))
+			} else {
+				write(&w, &sent, changes)
+			}
 			if err := wire.Unmarshal(wire.Marshal(&sent), &got); err != nil || !r.Read(&got, h.sent) || len(r.Escrows) != len(changes) {
 				t.Fatalf("%d of %d changes were read: %v", len(r.Escrows), len(changes), err)
 			}
 			for i := range changes {
-				if want := &changes[i].Escrow; !bytes.Equal(wire.Marshal(&r.Escrows[i]), wire.Marshal(want)) || r.Payments[i] != want.Terms.ID() {
+				want := &changes[i].Escrow
+				if want.Conceal(changes[i].View.Payer, changes[i].View.Payee); !bytes.Equal(wire.Marshal(&r.Escrows[i]), wire.Marshal(want)) || r.Payments[i] != want.Terms.ID() {
 					t.Fatalf("got %+v\nwant %+v", r.Escrows[i], want)
 				}
 			}
@@ -97,17 +127,17 @@ func TestAReaderGivesBackWhatItsWriterWasGiven(t *testing.T) {
 }
 
 func TestASealIsSentOnceInAMessage(t *testing.T) {
-	w, changes := Writer{Places: 100}, make([]Change, 100)
+	w, changes := Writer{Places: 100}, make([]change, 100)
 	for i := range changes {
 		changes[i].ID[0], changes[i].Cursor = byte(i), uint64(1+i)
 	}
-	w.Write(new(protocol.Changes), changes)
+	write(&w, new(protocol.Changes), changes)
 	for i := range changes {
 		changes[i].State, changes[i].Cursor = protocol.Executed, uint64(101+i)
-		changes[i].Certificate = &protocol.Certificate{Seal: protocol.Seal{Votes: []protocol.Vote{{Signature: protocol.Signature{1}}}}}
+		changes[i].View.Certificate = &protocol.Certificate{Seal: protocol.Seal{Votes: []protocol.Vote{{Signature: protocol.Signature{1}}}}}
 	}
 	var m protocol.Changes
-	if w.Write(&m, changes); len(m.Seals) != 1 || len(wire.Marshal(&m)) > 20*len(changes) {
+	if write(&w, &m, changes); len(m.Seals) != 1 || len(wire.Marshal(&m)) > 7*len(changes) {
 		t.Errorf("it has %d seals in %d bytes", len(m.Seals), len(wire.Marshal(&m)))
 	}
 }
@@ -119,18 +149,36 @@ func TestALedgerThatLiesCanHaveOnlySoMuchKept(t *testing.T) {
 		if place == 2 {
 			e.Note = make([]byte, protocol.MaxNote+1)
 		}
-		r.Read(&protocol.Changes{Escrows: []protocol.Escrow{e}, Briefs: []protocol.Brief{{Cursor: 1, Place: place}}}, requests{})
+		r.Read(&protocol.Changes{Escrows: []protocol.Escrow{e}, Briefs: protocol.AppendBriefs(nil, []protocol.Brief{{Cursor: 1, Place: place}})}, requests{})
 	}
 	settled := 0
 	for place := -1; place < 10; place++ {
 		twice := slices.Repeat([]protocol.Brief{{Cursor: 2, State: protocol.Executed, Place: place, Seal: 3}}, 2)
-		r.Read(&protocol.Changes{Briefs: twice}, requests{})
+		r.Read(&protocol.Changes{Briefs: protocol.AppendBriefs(nil, twice)}, requests{})
 		settled += len(r.Escrows)
 	}
 	if settled != 1 {
 		t.Errorf("%d escrows were settled", settled)
 	}
-	if r.Read(&protocol.Changes{Briefs: []protocol.Brief{{Cursor: 3, Tag: 9}}}, requests{}) {
+	if r.Read(&protocol.Changes{Briefs: protocol.AppendBriefs(nil, []protocol.Brief{{Cursor: 3, Tag: 9}})}, requests{}) {
 		t.Error("an escrow was made of a request that was never sent")
+	}
+}
+
+func TestEscrowsWhoseIDsBeginAlikeAreNotMistakenForEachOther(t *testing.T) {
+	one, other := protocol.Escrow{ID: protocol.EscrowID{31: 1}, Cursor: 1}, protocol.Escrow{ID: protocol.EscrowID{31: 2}, Cursor: 2}
+	w, r := Writer{Places: 2}, Reader{Places: 2}
+	for _, state := range []protocol.State{protocol.Prepared, protocol.Executed} {
+		var m protocol.Changes
+		one.State, other.State = state, state
+		if write(&w, &m, []change{{Escrow: one}, {Escrow: other}}); !r.Read(&m, requests{}) || len(r.Escrows) != 2 {
+			t.Fatalf("%d were read", len(r.Escrows))
+		}
+		for _, e := range r.Escrows {
+			if (e.ID == one.ID) != (e.Cursor == one.Cursor) || e.State != state {
+				t.Errorf("got %+v", e)
+			}
+		}
+		one.Cursor, other.Cursor = 4, 3
 	}
 }

@@ -48,11 +48,11 @@ func (p *payer) hear(message any) {
 }
 
 func (p *payer) prepared() *protocol.Changes {
-	return &protocol.Changes{Stream: p.watch.Stream, Cursor: 1, Briefs: []protocol.Brief{{Cursor: 1, Place: 1, Tag: p.tag}}, Done: binary.AppendUvarint(nil, p.tag)}
+	return &protocol.Changes{Stream: p.watch.Stream, Cursor: 1, Briefs: protocol.AppendBriefs(nil, []protocol.Brief{{Cursor: 1, Place: 1, Tag: p.tag}}), Done: binary.AppendUvarint(nil, p.tag)}
 }
 
 func (p *payer) executed() *protocol.Changes {
-	return &protocol.Changes{Stream: p.watch.Stream, Cursor: 2, Briefs: []protocol.Brief{{Cursor: 2, Place: 1, State: protocol.Executed}}}
+	return &protocol.Changes{Stream: p.watch.Stream, Cursor: 2, Briefs: protocol.AppendBriefs(nil, []protocol.Brief{{Cursor: 2, Place: 1, State: protocol.Executed}})}
 }
 
 func TestAPayerIsShownItsOwnEscrowBeforeTheReply(t *testing.T) {

@@ -108,7 +108,7 @@ func validReceive(m *protocol.Receive) bool {
 
 // Size is at least the encoded size of a value that passed Check, and about what it takes in memory.
 func Size(v wire.Value) int {
-	const fixed, grant = 640, 256
+	const fixed, grant = LeastSize, 256
 	switch m := v.(type) {
 	case *protocol.Transfer:
 		return fixed + len(m.Note)
@@ -132,11 +132,7 @@ func Size(v wire.Value) int {
 	case *protocol.Write:
 		return fixed + rows.Size(m)
 	case *protocol.Escrow:
-		size := Size(&m.Prepare) + acceptanceSize(m.Acceptance) + consentsSize(m.Consents)
-		if m.Certificate != nil {
-			size += sealSize(&m.Certificate.Seal) + hash*len(m.Certificate.Path)
-		}
-		return size
+		return fixed + len(m.Note) + m.Route.Size() + SizeOfProofs(m.Acceptance, m.Certificate) + consentsSize(m.Consents)
 	case *protocol.Charter:
 		return fixed + (4*hash+grant+2*vote)*len(m.Committee.Members)
 	case *protocol.Verdicts:
@@ -147,6 +143,17 @@ func Size(v wire.Value) int {
 		return size
 	}
 	return fixed
+}
+
+// LeastSize is the Size of an escrow with no note, route or proof.
+const LeastSize = 640
+
+// SizeOfProofs is what they add to an escrow's Size. Either may be nil.
+func SizeOfProofs(acceptance *protocol.Proof, c *protocol.Certificate) int {
+	if c == nil {
+		return acceptanceSize(acceptance)
+	}
+	return acceptanceSize(acceptance) + sealSize(&c.Seal) + hash*len(c.Path)
 }
 
 // The sizes of a vote without its path, and of a hash in a list.
