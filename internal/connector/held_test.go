@@ -182,3 +182,14 @@ func TestTheLinkIsKeptShortThoughThereIsNothingToClaim(t *testing.T) {
 		t.Errorf("%d requests of 500 are sent", sent)
 	}
 }
+
+func TestAFewClaimsOvertakeOnceTheyAreOverdue(t *testing.T) {
+	eachSiege(t, func(t *testing.T, s *siege) {
+		notices, outs := dust(s.now.Add(time.Hour))
+		s.tell("A", protocol.Changes{Due: notices[:16]})
+		s.tell("B", protocol.Changes{Escrows: outs[:16]})
+		if s.pass(4 * time.Minute); !slices.Contains(s.links["A/0"], protocol.EscrowID(outs[15].Key)) {
+			t.Errorf("the leader has read nothing for two of its commits, and only %d claims have left", len(s.links["A/0"]))
+		}
+	})
+}

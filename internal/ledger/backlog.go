@@ -254,14 +254,14 @@ func (l *leader) drainBacklogs() {
 		return
 	}
 	w.unsettled = false
-	for turns := len(w.all); turns > 0 && work < maxScan; turns-- {
+	for turns := len(w.all); turns > 0 && work < l.portion.of(maxScan); turns-- {
 		w.drained = (w.drained + 1) % len(w.all)
 		c := w.all[w.drained]
 		s := c.stream
 		if s.next == nil {
 			l.mark(c) // An idle window shrinks, and what it had left unmarked could then fill it.
 		}
-		for end := work + maxPage; s.backlog.queue.Len() > 0 && l.open(s) && work < end; work++ {
+		for end := work + l.portion.of(maxPage); s.backlog.queue.Len() > 0 && l.open(s) && work < end; work++ {
 			next := s.backlog.pop()
 			l.changes(c, true)
 			if e := l.recall(next, s); e != nil {

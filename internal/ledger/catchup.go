@@ -46,9 +46,9 @@ func (l *leader) takeTurns(now protocol.Instant) {
 	}
 	// Every customer waits for the wallet's stream, so that has a turn in every round. It leaves the others at least half of one.
 	if i := slices.IndexFunc(w.behind, func(c *caller) bool { return c.wallet }); i >= 0 {
-		work = min(l.takeTurn(now, w.behind[i]), maxScan)
+		work = min(l.takeTurn(now, w.behind[i]), l.portion.of(maxScan))
 	}
-	for turns := len(w.behind); turns > 0 && len(w.behind) > 0 && work < 2*maxScan; turns-- {
+	for turns := len(w.behind); turns > 0 && len(w.behind) > 0 && work < 2*l.portion.of(maxScan); turns-- {
 		c := w.behind[0]
 		w.behind = append(w.behind[1:], c)
 		if !c.wallet {
@@ -103,7 +103,7 @@ func (l *leader) showHeld(c *caller, work *int) bool {
 			break
 		}
 		passed++
-		if l.full(s) || passed >= cheaper*maxScan {
+		if l.full(s) || passed >= cheaper*l.portion.of(maxScan) {
 			return false
 		}
 		if p := c.party(e, l.book); p.any() {
@@ -120,9 +120,9 @@ func (l *leader) showHeld(c *caller, work *int) bool {
 // cursor it passes. After a failover all are behind at once. If each read for
 // itself, a busy ledger with many callers would change faster than they gained on it.
 func (l *leader) showChanges(first *stream, work *int) {
-	through, scanned, more := first.cursor, 0, false
+	through, scanned, more, page := first.cursor, 0, false, l.portion.of(maxScan)
 	// A page that can reach the present goes back for all whom it can bring there.
-	oldest := min(first.cursor, l.book.Cursor()-min(l.book.Cursor(), maxScan))
+	oldest := min(first.cursor, l.book.Cursor()-min(l.book.Cursor(), uint64(page)))
 	for _, c := range l.watchers.behind {
 		s := c.stream
 		s.sharing = len(s.charters) == 0 && !s.Held && oldest <= s.cursor && s.cursor <= l.book.Cursor()
@@ -131,7 +131,7 @@ func (l *leader) showChanges(first *stream, work *int) {
 		}
 	}
 	for r := range l.book.Changes(through) {
-		more = l.full(first) || scanned >= maxScan
+		more = l.full(first) || scanned >= page
 		if more {
 			break
 		}

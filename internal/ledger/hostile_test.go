@@ -176,7 +176,7 @@ func TestAVerdictDoesNotWaitBehindWhatItsBearerQueued(t *testing.T) {
 	}
 }
 
-func TestCallersTakeTurnsToReadAndProbesGiveWayUnderStrain(t *testing.T) {
+func TestCallersTakeTurnsToReadAndGiveWayUnderStrain(t *testing.T) {
 	c := newCluster(t, 1, 0).up()
 	r := c.leader().replica
 	for _, name := range []string{"wallet", "mallory", "carol"} {
@@ -186,7 +186,8 @@ func TestCallersTakeTurnsToReadAndProbesGiveWayUnderStrain(t *testing.T) {
 	}
 	r.Ready(c.now)
 	r.Step(c.now, "mallory", node.Down{})
-	for strain, each := range map[time.Duration]int{0: readsPerRound / 2, 20 * ms: readsPerRound / maxProbeCost / 2} {
+	for i, each := range []int{readsPerRound / 2, readsPerRound / 5 / 2} {
+		strain := time.Duration(i) * 20 * ms
 		r.Step(c.now, "", node.Strain(strain))
 		answered := map[string]int{}
 		for _, e := range r.Ready(c.now).Send {

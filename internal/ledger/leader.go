@@ -248,6 +248,7 @@ func (l *leader) review() {
 func (l *leader) ready(now protocol.Instant) {
 	logTime := max(l.lagTime(l.group.Time(now)), l.book.Now())
 	l.now = now
+	l.intake.SetChunk(max(l.portion.of(l.chunk), min(l.chunk, leastEntry)))
 	if !l.judgeHeads(now) {
 		return
 	}

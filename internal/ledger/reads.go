@@ -3,7 +3,6 @@ package ledger
 import (
 	"iter"
 	"slices"
-	"time"
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/native/archive"
@@ -23,7 +22,6 @@ const (
 	readsPerRound = 240
 	pageCost      = 32       // What a page pays in advance.
 	loadedPerRead = 32 << 10 // Bytes of blocks that cost as much as an escrow.
-	maxProbeCost  = 8
 
 	accountsPerPage = 1000
 )
@@ -97,7 +95,7 @@ func (l *leader) serveReads(logTime protocol.Instant) {
 	l.passBarriers()
 	l.serveFirstReadings(logTime)
 	for spent := 0; l.reads.queue.Len() > 0; {
-		if spent >= readsPerRound {
+		if spent >= l.portion.of(readsPerRound) {
 			l.out.WakeAt(1) // Commands get their turn first.
 			return
 		}
@@ -175,9 +173,6 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 		}
 		return nil, protocol.NotFound
 	case *protocol.Probe:
-		// Probes come in floods when a ledger is late. They give way only while CPU is scarce:
-		// those that pile up are refused and repeated, which costs more than answering.
-		*work += min(max(int(time.Duration(l.strain)/time.Millisecond), 1), maxProbeCost) - 1
 		s := sight(l.book, m, in.one(l.book.Kept(m.Escrow, false)), now)
 		s.Since = max(l.service.since, l.book.Window().Opened) // A shut ledger takes no hops.
 		if l.book.Window().Shut() {

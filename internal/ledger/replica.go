@@ -65,6 +65,7 @@ type Replica struct {
 	favoured     []node.Favour
 	strain       node.Strain
 	setsBeat     time.Duration // Zero unless its operator has set one.
+	portion      portion
 	leap         leapGuard
 	lag          lag
 	timekeepers  timekeepers
@@ -325,6 +326,7 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 		return node.Effects{}
 	}
 	r.clock = now
+	r.portion.endRound(now, r.strain.Lag())
 	r.group.Advance(now)
 	r.useUpMark()
 	r.checkLeading()

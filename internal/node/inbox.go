@@ -17,6 +17,8 @@ const (
 	urgentShare = 3
 	// maxRound is what all senders' turns may take of a round, so that it is short however many there are.
 	maxRound = 8 * quantum
+	// glances is how many make up a favour.
+	glances = 8
 	// byteTime is charged for each byte of an input before its turn. It covers decrypting and decoding.
 	byteTime = 4 * time.Nanosecond
 )
@@ -26,6 +28,10 @@ const (
 // for its own sender's backlog, and for at most a quantum, a slice and one input of each other's.
 // The shell and the simulator share it.
 type Inbox[T any] struct {
+	// Overdue, if set, reports whether the round has lasted too long by the clock, which the charges cannot show
+	// on a starved machine. The turns then go on in the next round, and each favoured sender has only a glance.
+	Overdue func() bool
+
 	queue    flow.Queue[arrival[T]]
 	favoured []Favour
 	current  arrival[T] // The one that is being stepped.
@@ -63,13 +69,16 @@ func (b *Inbox[T]) Round(step func(T) time.Duration) {
 		took := min(max(step(a.input), 0)/time.Duration(a.share), quantum)
 		b.queue.Charge(int(took), a.from)
 		spent += took
-		if spent >= maxRound {
+		if spent >= maxRound || b.overdue() {
 			break
 		}
 	}
 	for _, f := range b.favoured {
 		left := f.Time
 		for _, name := range [...]string{AheadOf(f.Sender), f.Sender} {
+			if name == f.Sender && b.queue.Len(name) > 0 && b.overdue() {
+				left = min(left, f.Time/glances)
+			}
 			for left > 0 && b.queue.Len(name) > 0 {
 				a := b.queue.Take(name)
 				b.current = a
@@ -79,6 +88,8 @@ func (b *Inbox[T]) Round(step func(T) time.Duration) {
 	}
 	b.current = arrival[T]{}
 }
+
+func (b *Inbox[T]) overdue() bool { return b.Overdue != nil && b.Overdue() }
 
 // PutBack is for a step whose input is a batch, of which it has taken only a slice. The rest is its sender's next input.
 func (b *Inbox[T]) PutBack(rest T) {

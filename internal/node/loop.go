@@ -49,6 +49,7 @@ func newLoop(s *Shell, core Core, mesh *link.Mesh, jobs *jobs) *loop {
 	l := &loop{Shell: s, core: core, mesh: mesh, jobs: jobs, pacer: newPacer(), wakeAt: now, gaugeAt: now, ticked: Uptime(), load: load{since: now}}
 	if s.TickEvery > 0 {
 		l.tickAt = now.Add(s.TickEvery)
+		l.inbox.Overdue = func() bool { return time.Since(l.tickAt) > 0 } // Ticks bring heartbeats.
 	}
 	if s.Shortcut != nil || s.Timed != nil { // These need the links to be read during a round.
 		l.load.least = link.HelpReading

@@ -264,3 +264,24 @@ func TestABatchThatIsPutBackKeepsItsPlaceAndTakesOnlyItsTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverdueRoundEndsWithWhatIsFavoured(t *testing.T) {
+	const each = 10 * time.Microsecond
+	inbox := Inbox[string]{Overdue: func() bool { return true }}
+	for range 1000 {
+		inbox.Add("flood", "wallet", false, 0)
+		inbox.Add("request", "connector", false, 0)
+	}
+	for range 100 {
+		inbox.Add("claim", AheadOf("connector"), false, 0)
+	}
+	inbox.Favour([]Favour{{"connector", 800 * each}})
+	served := map[string]int{}
+	inbox.Round(func(input string) time.Duration {
+		served[input]++
+		return each
+	})
+	if served["flood"] != 1 || served["claim"] != 100 || served["request"] != 800/glances {
+		t.Errorf("the round went to %v", served)
+	}
+}

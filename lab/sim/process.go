@@ -117,6 +117,7 @@ func (m *machine) run(s spell) {
 	}
 	p.detours = p.wrapped(overheard{p})
 	if p.tickEvery > 0 {
+		p.inbox.Overdue = func() bool { return p.busyFor() > p.tickEvery }
 		m.after(m.between(0, p.tickEvery), p.tick)
 	}
 	p.roundBy(m.now)

@@ -15,6 +15,8 @@ import (
 const (
 	// Window is how many claims a ledger has from us at once, on one other's word. They can no longer be overtaken.
 	Window = 4096
+	// While few are unanswered, each is pressing once its answer is overdue: so few cannot be in the way of one that is due.
+	few = 16
 	// maxUnchosen replaces that for the hearsay of a ledger on which we do not trade, since there may be many of those.
 	maxUnchosen = 32
 )
@@ -180,6 +182,9 @@ func (q *Queue) take(from *node.Timers[*Claim]) (first *Claim) {
 }
 
 func (q *Queue) send(now protocol.Instant, next *Claim, pressing protocol.Instant) {
+	if b := q.of.ledger.Ledger.Bounds(); q.sent < few && !next.hearsay {
+		pressing = min(pressing, now.Add(2*(b.Message+b.Commit)))
+	}
 	q.sent++
 	next.queue = q
 	q.of.ledger.ClaimNow(now, q.member, &next.Claim, pressing, next)

@@ -94,7 +94,7 @@ func (g *Group) stand() {
 	g.drainRaft()
 }
 
-func (g *Group) tickRaft() {
+func (g *Group) tickRaft(passed time.Duration) {
 	switch {
 	case g.raft == nil:
 	case g.leading:
@@ -107,7 +107,9 @@ func (g *Group) tickRaft() {
 			g.resign()
 		}
 		g.raft.Tick()
-		g.drainRaft()
+		if g.drainRaft(); passed >= heartbeatTicks*TickEvery && g.Leading() {
+			g.Barrier() // It sends heartbeats. A round has one tick however long it is, so raft's own would skip every other round.
+		}
 	case g.ticks >= g.standTick:
 		g.stand()
 	case g.ticks-g.heardTick >= silenceTicks+g.slack-1:

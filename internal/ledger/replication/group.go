@@ -219,7 +219,7 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 		if g.ticks%easeTicks == 0 {
 			g.slack = max(g.slack-1, 0)
 		}
-		g.tickRaft()
+		g.tickRaft(m.Passed)
 		g.tickWaking()
 		g.tickSurvey()
 		g.tickCopies()

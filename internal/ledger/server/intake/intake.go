@@ -97,7 +97,8 @@ type Queue struct {
 
 	book  *book.Book
 	clock Clock
-	chunk int // The bytes of an entry.
+	chunk int // The bytes of an entry,
+	whole int // and the most that they can be.
 
 	arrived  []*Command            // Those that the time in the log may not have caught up with.
 	next     entry                 // All the others, while they fit in one entry.
@@ -110,13 +111,16 @@ type Queue struct {
 
 // New returns an empty one.
 func New(b *book.Book, clock Clock, chunk int) *Queue {
-	q := &Queue{book: b, clock: clock, chunk: chunk}
+	q := &Queue{book: b, clock: clock, chunk: chunk, whole: chunk}
 	for i := range q.rooms {
 		q.rooms[i].Size = LaneRoom
 	}
 	b.ResetExpired()
 	return q
 }
+
+// SetChunk changes the bytes of an entry, but not the part that reserved claims have beside them.
+func (q *Queue) SetChunk(bytes int) { q.chunk = bytes }
 
 // Admit takes a member's command, which must have passed book.Check. It holds its room until Done.
 func (q *Queue) Admit(m *Command) protocol.Refusal {
@@ -317,7 +321,7 @@ func (e *entry) add(m *Command) {
 func (q *Queue) Take() []*Command {
 	e := q.next
 	if q.next = (entry{}); e.commands == nil {
-		e.commands = q.takeReserved(q.chunk / ReservedBytes)
+		e.commands = q.takeReserved(q.whole / ReservedBytes)
 	}
 	for e.open(q.chunk) && q.turns.Len() > 0 {
 		if m, _ := q.turns.Pop(); !m.taken {
