@@ -44,15 +44,17 @@ func TestEachRoleKeepsToItsBudget(t *testing.T) {
 		t.Skip("the race detector allocates, and empties pools")
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // Counting allocations stops every thread.
-	const payments = 1000
+	const payments, seeds = 1000, 3                 // Some counts differ by a third from one seed to the next.
 	costs := map[string][]item{}
 	for _, mode := range modes {
 		meter := cost.NewMeter(true)
-		if err := sim.Meter(meter, mode, payments); err != nil {
-			t.Fatal(err)
+		for seed := range uint64(seeds) {
+			if err := sim.Meter(meter, 1+seed, mode, payments); err != nil {
+				t.Fatal(err)
+			}
 		}
 		for role, bill := range meter.Bills {
-			for _, it := range itemize(bill, payments) {
+			for _, it := range itemize(bill, seeds*payments) {
 				costs[string(role)] = append(costs[string(role)], item{fmt.Sprint(mode, "/", it.name), it.each})
 			}
 		}
@@ -93,7 +95,7 @@ func BenchmarkPayment(b *testing.B) {
 	for _, mode := range modes {
 		b.Run(string(mode), func(b *testing.B) {
 			meter := cost.NewMeter(false)
-			if err := sim.Meter(meter, mode, b.N); err != nil {
+			if err := sim.Meter(meter, 1, mode, b.N); err != nil {
 				b.Fatal(err)
 			}
 			for role, bill := range meter.Bills {

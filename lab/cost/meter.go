@@ -29,6 +29,7 @@ type Bill struct {
 // A nil Meter does nothing.
 type Meter struct {
 	Bills map[config.Role]*Bill
+	Only  config.Role // If set, no other role is charged.
 
 	exact  bool
 	role   config.Role // Being charged, if any.
@@ -60,7 +61,7 @@ func (m *Meter) Charge(role config.Role) (before config.Role) {
 		Allocations: m.memory.Mallocs, Allocated: m.memory.TotalAlloc,
 		Digests: protocol.DigestsTaken(), Signatures: protocol.SignaturesChecked(), Time: time.Since(m.start),
 	}
-	if b := m.Bills[m.role]; b != nil {
+	if b := m.bill(m.role); b != nil {
 		b.Allocations += now.Allocations - m.last.Allocations
 		b.Allocated += now.Allocated - m.last.Allocated
 		b.Digests += now.Digests - m.last.Digests
@@ -78,15 +79,21 @@ func (m *Meter) Charge(role config.Role) (before config.Role) {
 
 // Sent counts a message, which carries some commands for a ledger or none.
 func (m *Meter) Sent(role config.Role, bytes, commands int) {
-	if m != nil && m.Bills[role] != nil {
-		b := m.Bills[role]
+	if b := m.bill(role); b != nil {
 		b.Messages, b.Sent, b.Commands = b.Messages+1, b.Sent+uint64(bytes), b.Commands+uint64(commands)
 	}
 }
 
 // Wrote counts a batch of messages that leaves for one peer.
 func (m *Meter) Wrote(role config.Role) {
-	if m != nil && m.Bills[role] != nil {
-		m.Bills[role].Packets++
+	if b := m.bill(role); b != nil {
+		b.Packets++
 	}
+}
+
+func (m *Meter) bill(role config.Role) *Bill {
+	if m == nil || m.Only != "" && m.Only != role {
+		return nil
+	}
+	return m.Bills[role]
 }

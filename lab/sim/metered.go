@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/lab/cost"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -12,17 +13,23 @@ import (
 )
 
 // Meter plays payments of four hops, 12,500 a second, hop by hop on a calm network, and charges them to a meter. All must be paid.
-func Meter(meter *cost.Meter, mode client.Mode, payments int) error {
-	return play(1, nil, func(p *plot) {
+func Meter(meter *cost.Meter, seed uint64, mode client.Mode, payments int) error {
+	return play(seed, nil, func(p *plot) {
 		p.weather = calm
 		p.open(meteredSpec())
 		p.runUntil(p.now.Add(warmUp))
 		p.pour(mode, 200) // These make the links and found the committee.
 		p.meter = meter
 		p.pour(mode, payments)
+		meter.Only = config.Notary
+		p.runUntil(p.now.Add(logged))
+		meter.Only = ""
 		p.meter = nil
 	}).Err
 }
+
+// logged is how long after a payment its notaries may take to log it.
+const logged = 1500 * ms
 
 func meteredSpec() *spec {
 	s := &spec{
