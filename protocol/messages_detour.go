@@ -1,6 +1,10 @@
 package protocol
 
-import "example.com/relay/protocol/wire"
+import (
+	"time"
+
+	"example.com/relay/protocol/wire"
+)
 
 // This file is how a ledger's replica and a member outside the ledger find out
 // that they are cut off from each other, and go round by another of its replicas.
@@ -12,6 +16,7 @@ func init() {
 	wire.Register[Relayed](63)
 	wire.Register[Echo](64)
 	wire.Register[Narrow](65)
+	wire.Register[Departure](73)
 }
 
 // A Ping travels among the other messages, and its answer shows that they arrive.
@@ -29,9 +34,20 @@ type Echo struct {
 	Clock  Instant // In an answer, the sender's. A ledger of one replica checks its own against it.
 	// Padding comes back in a replica's answer, so that the round trip shows how much the line carries each way.
 	Padding []byte
+	// Each of so many Links has added to Way, by its Departures, and an answer starts with the question's.
+	// After two, the clocks' offsets cancel, and Way is the round trip without the time spent in either node.
+	Way   time.Duration
+	Links int
 }
 
-func (m *Echo) Code(c *wire.Coder) { c.Fields(&m.Number, &m.Answer, &m.Clock, &m.Padding) }
+func (m *Echo) Code(c *wire.Coder) {
+	c.Fields(&m.Number, &m.Answer, &m.Clock, &m.Padding, &m.Way, &m.Links)
+}
+
+// A Departure ends each write to a link, and says when that left, by a steady clock of the sender's that may start anywhere.
+type Departure struct{ At time.Duration }
+
+func (m *Departure) Code(c *wire.Coder) { c.Fields(&m.At) }
 
 // Narrow is a connector's word that it has universal money at stake, and that its news must not wait behind much.
 // It asks a leader or a wallet to keep no more than Bytes on their way to it, until the link ends. Zero lifts that.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"example.com/relay/internal/node/counts"
 )
@@ -89,10 +90,11 @@ func (k *carrier) Close() error {
 }
 
 // receive reads from the socket. The error is EAGAIN if there is nothing, and with no error, nothing means its end.
-func (k *carrier) receive(data []byte) (int, syscall.Errno) {
+// It says when the last of the data came.
+func (k *carrier) receive(data []byte) (n int, came time.Time, errno syscall.Errno) {
 	k.open.RLock()
 	defer k.open.RUnlock()
-	return receiveFD(k.fd, data)
+	return receiveStamped(k.fd, data)
 }
 
 // flush gives the socket as much as it takes. The pump calls it again when there is room for the rest.

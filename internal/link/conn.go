@@ -55,6 +55,7 @@ type conn struct {
 	owing    bool   // The peer may have sent more than its rate.
 	partial  []byte // The start of the next message.
 	pumping  pumping
+	way      way
 	distance *distance // Nil unless the mesh has a Delay.
 
 	waiting atomic.Int64  // The weight of what has been read and not yet handled.
@@ -149,7 +150,7 @@ func (c *conn) serve(secured *tls.Conn) {
 	if m.Tap != nil {
 		socket = m.Tap(c.machine, socket)
 	} else if m.pump != nil && k.detach() == nil {
-		if fd = (descriptor{k}); m.Delay != nil && fd.Control(stampArrivals) == nil {
+		if fd = (descriptor{k}); fd.Control(stampArrivals) == nil && m.Delay != nil {
 			c.distance = &distance{delay: m.Delay(c.machine)}
 		}
 	}
@@ -273,6 +274,9 @@ func (c *conn) drain() {
 
 func (c *conn) transmit(batch []byte) {
 	var err error
+	if len(batch) > 0 {
+		batch = depart(batch)
+	}
 	if c.carrier.detached {
 		for rest := batch; len(rest) > 0 && err == nil; rest = rest[min(len(rest), writeSize):] {
 			if _, err = c.socket.Write(rest[:min(len(rest), writeSize)]); err == nil {

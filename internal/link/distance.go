@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"syscall"
 	"time"
@@ -28,42 +29,40 @@ type parcel struct {
 }
 
 // receive reads a connection into the pump's buffer, as carrier.receive does.
-func (p *pump) receive(c *conn) (int, syscall.Errno) {
+func (p *pump) receive(c *conn) (int, time.Time, syscall.Errno) {
 	d := c.distance
 	if d == nil {
 		return c.carrier.receive(p.raw)
 	}
 	for more := true; more && len(d.parcels) < maxParcels && !d.ended; {
-		c.carrier.open.RLock()
-		n, age, errno := receiveStamped(uintptr(c.carrier.fd), p.raw)
-		c.carrier.open.RUnlock()
+		n, came, errno := c.carrier.receive(p.raw)
 		if errno == syscall.EAGAIN {
 			break
 		}
-		left := d.delay(n) - age
-		if left <= 0 && len(d.parcels) == 0 {
-			return n, errno
+		due := cmp.Or(came, time.Now()).Add(d.delay(n))
+		if time.Until(due) <= 0 && len(d.parcels) == 0 {
+			return n, due, errno
 		}
-		d.parcels = append(d.parcels, parcel{bytes.Clone(p.raw[:n]), errno, time.Now().Add(left)})
+		d.parcels = append(d.parcels, parcel{bytes.Clone(p.raw[:n]), errno, due})
 		d.ended, more = n == 0, n == len(p.raw) || c.pumping.ended
 	}
-	n, errno := d.take(p.raw)
+	n, due, errno := d.take(p.raw)
 	if len(d.parcels) > 0 && !d.awaited {
 		d.awaited, p.distant = true, append(p.distant, c)
 	}
-	return n, errno
+	return n, due, errno
 }
 
-// take reads what is due.
-func (d *distance) take(into []byte) (n int, errno syscall.Errno) {
+// take reads what is due, and says when the last of that was.
+func (d *distance) take(into []byte) (n int, due time.Time, errno syscall.Errno) {
 	for errno = syscall.EAGAIN; len(d.parcels) > 0; d.parcels = d.parcels[1:] {
 		next := d.parcels[0]
 		if time.Until(next.due) > 0 || n > 0 && len(next.data) == 0 || n+len(next.data) > len(into) {
 			break
 		}
-		n, errno, d.parcels[0] = n+copy(into[n:], next.data), next.errno, parcel{}
+		n, due, errno, d.parcels[0] = n+copy(into[n:], next.data), next.due, next.errno, parcel{}
 	}
-	return n, errno
+	return n, due, errno
 }
 
 // land has the connections served whose parcels are due, and returns when the next will be, or zero.

@@ -164,10 +164,6 @@ func closeFD(fd int) { unix.Close(fd) }
 
 func writeFD(fd int, data []byte) (int, syscall.Errno) { return transfer(unix.SYS_WRITE, fd, data, 0) }
 
-func receiveFD(fd int, data []byte) (int, syscall.Errno) {
-	return transfer(unix.SYS_RECVFROM, fd, data, 0)
-}
-
 func sendFD(fd int, data []byte) (int, syscall.Errno) {
 	return transfer(unix.SYS_SENDTO, fd, data, unix.MSG_NOSIGNAL)
 }
@@ -195,19 +191,22 @@ type stamp struct {
 	unix.Timespec
 }
 
-// receiveStamped is receiveFD, and also says how long ago the last of the data came.
-func receiveStamped(fd uintptr, data []byte) (n int, age time.Duration, errno syscall.Errno) {
+// receiveStamped reads a socket, and says when the last of the data came. With no stamp that is now, and with no data it is zero.
+func receiveStamped(fd int, data []byte) (n int, came time.Time, errno syscall.Errno) {
 	var s stamp
 	part := unix.Iovec{Base: &data[0]}
 	part.SetLen(len(data))
 	m := unix.Msghdr{Iov: &part, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&s))}
 	m.SetControllen(int(unsafe.Sizeof(s)))
-	got, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&m)), 0)
+	got, errno := uintptr(0), unix.EINTR
+	for errno == unix.EINTR {
+		got, _, errno = unix.RawSyscall(unix.SYS_RECVMSG, uintptr(fd), uintptr(unsafe.Pointer(&m)), 0)
+	}
 	if errno != 0 {
-		return 0, 0, errno
+		return 0, time.Time{}, errno
 	}
-	if s.Type == unix.SCM_TIMESTAMPNS {
-		age = max(time.Since(time.Unix(s.Unix())), 0)
+	if came = time.Now(); s.Type == unix.SCM_TIMESTAMPNS { // The stamp is by the wall clock, and the result by the steady one.
+		came = came.Add(-max(came.Sub(time.Unix(s.Unix())), 0))
 	}
-	return int(got), age, 0
+	return int(got), came, 0
 }

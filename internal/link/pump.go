@@ -203,9 +203,9 @@ func (p *pump) serve(now time.Time, c *conn, emit func(Event) bool) (again bool)
 	if p.raw == nil {
 		p.raw, p.plain = make([]byte, readSize), make([]byte, plainSize)
 	}
-	n, errno := p.receive(c)
+	n, came, errno := p.receive(c)
 	c.carrier.in = p.raw[:n]
-	e, cost, err := p.decode(c) // Even of nothing, since the handshake may have read ahead.
+	e, cost, err := p.decode(c, came) // Even of nothing, since the handshake may have read ahead.
 	c.carrier.in, c.owing = nil, c.chargeAt(now, n+cost) > 0
 	if len(e.messages) > 0 && !p.deliver(now, e, emit) && err == nil {
 		return false
@@ -225,7 +225,7 @@ func (p *pump) serve(now time.Time, c *conn, emit func(Event) bool) (again bool)
 }
 
 // decode has TLS read all that the carrier has.
-func (p *pump) decode(c *conn) (e Event, cost int, err error) {
+func (p *pump) decode(c *conn, came time.Time) (e Event, cost int, err error) {
 	b := batch{messages: p.messages[:0]}
 	for err == nil {
 		filled := 0
@@ -241,7 +241,7 @@ func (p *pump) decode(c *conn) (e Event, cost int, err error) {
 	if err == errDrained {
 		err = nil
 	}
-	e, p.messages = c.eventOf(&b), b.messages
+	e, p.messages = c.eventOf(&b, came), b.messages
 	return e, b.cost, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
@@ -15,6 +16,9 @@ type batch struct {
 	messages []message // Those that are for the mesh's owner.
 	weight   int
 	cost     int // Of all, beyond their bytes.
+
+	departure *protocol.Departure // The last.
+	echoes    bool
 }
 
 // take decodes the messages that some more of a connection's bytes complete, and keeps the rest.
@@ -59,21 +63,27 @@ func (c *conn) split(b *batch, data []byte) (rest []byte, err error) {
 		if err != nil {
 			return nil, err
 		}
+		data, b.cost = data[headerSize+size:], b.cost+messageCost+items*itemCost
+		switch m := value.(type) {
+		case *protocol.Departure:
+			b.departure = m
+			continue
+		case *protocol.Echo:
+			b.echoes = true
+		}
 		// The owner gets a connection's first, which tells it that the peer is back.
 		if take := c.mesh.Shortcut; !c.heard || c.second || take == nil || !take(c.key, value) {
 			m := message{value, headerSize + size + messageWeight + items*itemCost}
 			b.messages, b.weight = append(b.messages, m), b.weight+m.weight
 		}
 		c.heard = true
-		b.cost += messageCost + items*itemCost
-		data = data[headerSize+size:]
 	}
 	return data, nil
 }
 
-// eventOf counts a batch against the connection's window, and leaves its space to be used again.
-func (c *conn) eventOf(b *batch) Event {
-	if len(b.messages) == 0 {
+// eventOf counts a batch against the connection's window, and leaves its space to be used again. It came at some time, unless that is zero.
+func (c *conn) eventOf(b *batch, came time.Time) Event {
+	if c.timeEchoes(b, came); len(b.messages) == 0 {
 		return Event{}
 	}
 	e := Event{conn: c, messages: slices.Clone(b.messages), weight: b.weight}
@@ -106,7 +116,7 @@ func (c *conn) stream() error {
 		if err != nil {
 			return err
 		}
-		if e := c.eventOf(&b); len(e.messages) > 0 {
+		if e := c.eventOf(&b, time.Now()); len(e.messages) > 0 {
 			c.post(e)
 		}
 		for c.waiting.Load() >= c.window {

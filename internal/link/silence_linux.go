@@ -1,6 +1,8 @@
 package link
 
 import (
+	"math"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -10,9 +12,7 @@ import (
 // of a full window, have gone unanswered. So the time that it takes grows with the round trip.
 func deliveryOf(fd uintptr) (state delivery, acked uint64) {
 	const slackMS = 50
-	var info unix.TCPInfo
-	size := uint32(unsafe.Sizeof(info))
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	info, errno := infoOf(fd)
 	switch {
 	case errno != 0:
 		return acknowledged, 0
@@ -24,4 +24,18 @@ func deliveryOf(fd uintptr) (state delivery, acked uint64) {
 		return repeated, info.Bytes_acked
 	}
 	return underWay, info.Bytes_acked
+}
+
+func infoOf(fd uintptr) (info unix.TCPInfo, errno unix.Errno) {
+	size := uint32(unsafe.Sizeof(info))
+	_, _, errno = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info, errno
+}
+
+// leastRoundTrip is the quickest acknowledgement of the last few minutes, or zero if the kernel does not say.
+func leastRoundTrip(fd uintptr) time.Duration {
+	if info, errno := infoOf(fd); errno == 0 && info.Min_rtt != math.MaxUint32 {
+		return time.Duration(info.Min_rtt) * time.Microsecond
+	}
+	return 0
 }

@@ -101,7 +101,7 @@ func (d *Detours) deliver(from string, input any) {
 		d.core.Step(d.now, from, input)
 		return
 	}
-	answer := &protocol.Echo{Number: echo.Number, Answer: true, Clock: d.now}
+	answer := &protocol.Echo{Number: echo.Number, Answer: true, Clock: d.now, Way: echo.Way, Links: echo.Links}
 	if d.self != nil && d.self.Role == config.Replica && len(echo.Padding) <= MaxPadding {
 		answer.Padding = echo.Padding
 	}

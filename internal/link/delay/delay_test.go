@@ -159,3 +159,17 @@ func TestANotaryIsListedForTheVotesThatItOftenMisses(t *testing.T) {
 		}
 	}
 }
+
+func TestATimedEchoIsBelievedHoweverLongItWaited(t *testing.T) {
+	l := newLine()
+	l.Strain = node.Strain(20 * ms)
+	for _, way := range []time.Duration{0, 90 * ms, 0} {
+		got := l.run(time.Minute, func(e *protocol.Echo) {
+			l.now = l.now.Add(300 * ms)
+			l.Hear(l.now, "P", &protocol.Echo{Number: e.Number, Answer: true, Way: way, Links: 2})
+		})
+		if got != way {
+			t.Errorf("at %v it measures %v", way, got)
+		}
+	}
+}

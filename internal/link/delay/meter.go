@@ -17,7 +17,8 @@ const (
 	echoSoon  = 200 * time.Millisecond
 )
 
-// A Meter measures the round trips to some peers. Every node's shell answers its echoes.
+// A Meter measures the round trips to some peers. Every node's shell answers its echoes, and the links time them.
+// Only an echo that has gone by a detour is timed from end to end, with whatever it waited for.
 type Meter struct {
 	// Strain is the node's latest, if it has had any.
 	Strain node.Strain
@@ -39,6 +40,7 @@ type trip struct {
 	number  uint64 // Of the echo that is on its way, or zero.
 	sent    protocol.Instant
 	doubted bool
+	retried bool // Its first answer was set aside.
 }
 
 // NewMeter returns a meter whose seed no peer can guess, or it could answer an echo before that came.
@@ -69,6 +71,14 @@ func (m *Meter) RoundTrip(peer string) (time.Duration, bool) {
 	return 0, false
 }
 
+// Farthest returns the longest of the round trips.
+func (m *Meter) Farthest() (farthest time.Duration) {
+	for _, t := range m.trips {
+		farthest = max(farthest, t.value)
+	}
+	return farthest
+}
+
 // Delays lists the round trips that are known, as a listing does.
 func (m *Meter) Delays() (delays []protocol.Delay) {
 	for _, t := range m.trips {
@@ -77,6 +87,11 @@ func (m *Meter) Delays() (delays []protocol.Delay) {
 		}
 	}
 	return delays
+}
+
+// Awaits reports whether some peer has yet to answer for the first time.
+func (m *Meter) Awaits() bool {
+	return slices.ContainsFunc(m.trips, func(t *trip) bool { return !t.known })
 }
 
 // Busy says that the node has payments. Its figures are then kept fresh, and are brought up to date at once after a lull.
@@ -97,7 +112,16 @@ func (m *Meter) Hear(now protocol.Instant, from string, e *protocol.Echo) {
 	}
 	t.number = 0
 	before, known := t.Value()
-	changed := t.Add(now.Sub(t.sent), m.Strain)
+	sample, strain := now.Sub(t.sent), m.Strain
+	switch {
+	case e.Links == 2: // No wait in either node is in it.
+		sample, strain = min(sample, e.Way), 0
+	case e.Links == 1 && !t.retried: // It was read with a handshake.
+		t.retried = true
+		m.doubt(now, t)
+		return
+	}
+	changed := t.Add(sample, strain)
 	m.changed = m.changed || changed
 	// A first echo may have waited for a handshake, and a delay that has fallen may fall further.
 	if t.rising() || changed && t.value > 0 && (!known || t.value < before) {
