@@ -99,6 +99,9 @@ func newLeader(r *Replica) *leader {
 	l.asker = questions.New(r.book, &r.out, &r.shortages, r.directory, l.term)
 	l.verdicts = verdicts.NewDesk(r.book, l.checker, l.intake, l.asker, r.directory)
 	l.lister = listing.New(r.clock, r.key, protocol.Digest("ledger echoes", &r.seed, &l.term), &r.out)
+	for _, charter := range r.book.Charters() {
+		l.lister.Meet(r.clock, r.directory, charter.Committee.Identities())
+	}
 	r.book.OnChange, r.book.OnCharter = l.changed, l.adopted
 	return l
 }
@@ -118,7 +121,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	if _, ok := input.(node.Reload); ok {
 		l.review()
 		l.setBeat()
-		l.lister.Reload(now, l.key, l.directory)
+		l.lister.Reload(l.key)
 	}
 	member := l.directory.Member(from)
 	if member == nil || member.Role == config.Replica { // Another ledger would have a turn for each of its replicas.
@@ -149,7 +152,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	case *protocol.Watch:
 		l.watch(l.caller(member), m)
 		if c := l.caller(member); c.wallet || c.connector {
-			l.lister.Watched(now, c.name, c.wallet, l.directory)
+			l.lister.Watched(now, c.name, c.wallet)
 		}
 		if c := l.caller(member); c.wallet {
 			l.tellBeat(c)
@@ -158,6 +161,8 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.hearBeat(member, m.Every)
 	case *protocol.Echo:
 		l.lister.Meter.Hear(now, from, m)
+	case *protocol.Listing:
+		l.lister.Hear(now, l.directory, from, m)
 	case *protocol.Taken:
 		l.taken(l.caller(member), m)
 	case *protocol.Narrow:

@@ -278,6 +278,7 @@ func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
 
 func (l *leader) adopted(charter *protocol.Charter) {
 	l.asker.Meet(&charter.Committee)
+	l.lister.Meet(l.clock, l.directory, charter.Committee.Identities())
 	for _, c := range l.watchers.all {
 		if s := c.stream; len(s.charters) > 0 {
 			s.charters = append(s.charters, *charter)

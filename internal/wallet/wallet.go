@@ -138,6 +138,8 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		if p := w.market.Peer(from); p != nil && p.Role == config.Wallet && p.Lost() {
 			w.sender.WantSpares(from)
 		}
+	case *protocol.WatchListing:
+		w.market.WatchedAtHome(from)
 	case *protocol.Reconcile:
 		if w.rebuilt && w.config.Network.Is(from, config.Replica) {
 			w.arrivals.Asked(w.config.Network.Member(from).Ledger, m)

@@ -23,6 +23,7 @@ type listings struct {
 	waiting []*Peer
 
 	home     *protocol.Hearsay // Our ledger's latest, as we pass it on.
+	leader   string            // The replica that last asked for our own.
 	stale    bool              // Our own lacks some change in a delay.
 	standing bool              // Every account of ours accepts automatically.
 	confirms bool              // We ask to hear of each order first.
@@ -206,6 +207,14 @@ func (m *Market) ListedAtHome(replica string, l *protocol.Listing) {
 		if p.watching {
 			m.relay(p)
 		}
+	}
+}
+
+// WatchedAtHome tells our ledger's leader whom we trust, so that it measures those notaries.
+func (m *Market) WatchedAtHome(replica string) {
+	if slices.Contains(m.home.Replicas, replica) {
+		m.listings.leader = replica
+		m.out.Send(replica, m.listing)
 	}
 }
 

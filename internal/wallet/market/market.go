@@ -164,6 +164,7 @@ func (m *Market) Reload(c *config.Node) (gone []*Peer) {
 	}
 	if changed || rekeyed {
 		m.list(trust)
+		m.WatchedAtHome(m.listings.leader)
 	}
 	known := m.peers
 	m.survey()

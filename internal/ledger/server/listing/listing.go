@@ -3,6 +3,7 @@ package listing
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -15,6 +16,11 @@ import (
 const (
 	// Entries that follow each other share their luck, so a sample is the quickest of those in this long.
 	commitSample = 250 * time.Millisecond
+	// A commit that keeps changing is following the load. So each change doubles the sample, so many times at most, until a minute undoes that.
+	mostDoublings = 5
+	doublingTime  = time.Minute
+	// A commit of less than this counts as nothing. Two syncs on a busy machine take as long, and no route is worth changing for it.
+	leastCommit = 30 * time.Millisecond
 	// A ledger that wallets avoid for its slowness has no commits to time, and would never clear itself.
 	commitMemory = 5 * time.Minute
 	// A vote may be late by a sync and a round or two, and by many more rounds on a machine that is short of CPU.
@@ -23,8 +29,9 @@ const (
 	// On a machine that is shorter of CPU than this, some member is always late, and to replace it would only add to the load.
 	overloaded = node.Strain(2 * time.Millisecond)
 	mostSpread = 20 * time.Millisecond
-	// Every wallet checks each listing, so changes wait for each other this long.
+	// Every wallet checks each listing, so changes wait for each other this long, and longer for a peer's first echo.
 	listingGap = 500 * time.Millisecond
+	answerWait = 2 * time.Second
 )
 
 // A Lister publishes the delays that a leader waits for: its commits, its round trips to
@@ -37,6 +44,7 @@ type Lister struct {
 	commit   delay.Least
 	quickest time.Duration    // Of the commits since the last sample. Zero if there were none.
 	sampled  protocol.Instant // When that was.
+	restless protocol.Instant // When the doublings will have been undone.
 
 	attendance map[string]*delay.Attendance // By notary.
 	wallets    map[protocol.Key]string      // What walletWith has found.
@@ -45,12 +53,23 @@ type Lister struct {
 	reader string // The wallet, while it watches.
 	stale  bool
 	issued protocol.Instant
+	listed *protocol.Listing // The last that the reader was sent.
 }
 
-// meet starts measuring every notary, since wallets need the delays of committees that they have yet to found.
-func (l *Lister) meet(now protocol.Instant, directory *config.Directory) {
-	for _, name := range directory.Names(config.Notary) {
-		l.Meter.Measure(now, name)
+// Meet starts measuring some notaries. Those are the members of the ledger's committees, and those that its wallet
+// trusts, since wallets need the delays of committees that they have yet to found.
+func (l *Lister) Meet(now protocol.Instant, directory *config.Directory, notaries []protocol.PublicKey) {
+	for _, key := range notaries {
+		if member := directory.Identified(key); member != nil && member.Role == config.Notary {
+			l.Meter.Measure(now, member.Name)
+		}
+	}
+}
+
+// Hear takes a member's listing. That of the wallet says whom it trusts.
+func (l *Lister) Hear(now protocol.Instant, directory *config.Directory, from string, m *protocol.Listing) {
+	if from == l.reader && len(m.Trust.Notaries) <= protocol.MaxNotaries {
+		l.Meet(now, directory, m.Trust.Notaries)
 	}
 }
 
@@ -59,18 +78,20 @@ func New(now protocol.Instant, key protocol.PrivateKey, seed protocol.Hash, out 
 	return &Lister{key: key, out: out, Meter: delay.NewMeter(seed, out), attendance: map[string]*delay.Attendance{}, wallets: map[protocol.Key]string{}, issued: now}
 }
 
-// Reload takes a new key and directory.
-func (l *Lister) Reload(now protocol.Instant, key protocol.PrivateKey, directory *config.Directory) {
+// Reload takes a new key, and the news of a new directory. That may have a notary whom the wallet already trusted.
+func (l *Lister) Reload(key protocol.PrivateKey) {
 	l.key = key
 	clear(l.wallets)
-	l.meet(now, directory)
+	if l.reader != "" {
+		l.out.SendLazily(l.reader, &protocol.WatchListing{})
+	}
 }
 
 // Watched takes note that the wallet or a connector has started to watch.
-func (l *Lister) Watched(now protocol.Instant, member string, wallet bool, directory *config.Directory) {
+func (l *Lister) Watched(now protocol.Instant, member string, wallet bool) {
 	if wallet {
-		l.reader, l.stale = member, true
-		l.meet(now, directory)
+		l.reader, l.stale, l.listed, l.issued = member, true, nil, now
+		l.out.Send(member, &protocol.WatchListing{})
 	}
 	l.Meter.Measure(now, member)
 }
@@ -81,10 +102,19 @@ func (l *Lister) Committed(now protocol.Instant, took time.Duration) {
 	if took > 0 && (l.quickest == 0 || took < l.quickest) {
 		l.quickest = took
 	}
-	if l.quickest > 0 && now.Sub(l.sampled).Abs() >= commitSample {
-		l.stale = l.commit.Add(l.quickest, l.Meter.Strain) || l.stale
-		l.quickest, l.sampled = 0, now
+	doublings := min(max(l.restless.Sub(now)/doublingTime, 0), mostDoublings)
+	if l.quickest == 0 || now.Sub(l.sampled).Abs() < commitSample<<doublings {
+		return
 	}
+	if l.quickest < leastCommit {
+		l.quickest = 0
+	}
+	was, _ := l.commit.Value()
+	l.commit.Add(l.quickest, l.Meter.Strain)
+	if is, _ := l.commit.Value(); is != was {
+		l.stale, l.restless = true, min(max(l.restless, now), now.Add(mostDoublings*doublingTime)).Add(doublingTime)
+	}
+	l.quickest, l.sampled = 0, now
 }
 
 // Voted takes note of who voted for a receiver's batch. No vote can be further behind the others
@@ -151,6 +181,7 @@ func (l *Lister) delays(now protocol.Instant) []protocol.Delay {
 			delays[i].Missing = a.Missing(now)
 		}
 	}
+	slices.SortFunc(delays, func(a, b protocol.Delay) int { return strings.Compare(a.Peer, b.Peer) })
 	return delays
 }
 
@@ -165,12 +196,16 @@ func (l *Lister) Ready(now protocol.Instant, strain node.Strain) {
 	for _, a := range l.attendance {
 		l.stale = a.Changed(now) || l.stale
 	}
-	if !l.stale || l.reader == "" || now.Sub(l.issued).Abs() < listingGap {
+	if since := now.Sub(l.issued).Abs(); !l.stale || l.reader == "" || since < listingGap || since < answerWait && l.Meter.Awaits() {
 		return
 	}
-	l.stale, l.issued = false, now
+	l.stale = false
 	listing := &protocol.Listing{Issued: now, Delays: l.delays(now)}
 	listing.Commit, _ = l.commit.Value()
+	if l.listed != nil && l.listed.Commit == listing.Commit && slices.Equal(l.listed.Delays, listing.Delays) {
+		return // A peer has only come back.
+	}
+	l.issued, l.listed = now, listing
 	listing.Signature = l.key.Sign(listing.Statement())
 	l.out.SendLazily(l.reader, listing)
 }

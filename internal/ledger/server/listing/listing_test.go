@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -10,10 +11,9 @@ import (
 	"example.com/relay/protocol"
 )
 
-// To list a notary has wallets found a committee without it. Under load that only adds to the load.
-func TestALeaderAccusesNoNotaryUnderLoad(t *testing.T) {
-	t.Parallel()
-	const ms, suspect = time.Millisecond, "n3"
+const ms, suspect = time.Millisecond, "n3"
+
+func notaries(t *testing.T) (*config.Directory, protocol.Committee) {
 	directory, committee := &config.Directory{Format: config.Format}, protocol.Committee{}
 	for _, name := range []string{"n0", "n1", "n2", suspect} {
 		key := protocol.KeyFromSeed(protocol.KeyOf(name)).Public()
@@ -23,6 +23,13 @@ func TestALeaderAccusesNoNotaryUnderLoad(t *testing.T) {
 	if err := directory.Index(); err != nil {
 		t.Fatal(err)
 	}
+	return directory, committee
+}
+
+// To list a notary has wallets found a committee without it. Under load that only adds to the load.
+func TestALeaderAccusesNoNotaryUnderLoad(t *testing.T) {
+	t.Parallel()
+	directory, committee := notaries(t)
 	for _, test := range []struct {
 		name         string
 		strain       time.Duration
@@ -46,5 +53,62 @@ func TestALeaderAccusesNoNotaryUnderLoad(t *testing.T) {
 		if a := l.attendance[suspect]; (a != nil && a.Missing(now) > 0) != test.listed {
 			t.Errorf("%s: listed is %v", test.name, !test.listed)
 		}
+	}
+}
+
+// run has a leader commit every 20 ms and answers its echoes, and returns what it lists and whom it measures.
+func run(l *Lister, now *protocol.Instant, d time.Duration, commit func() time.Duration) (listings []*protocol.Listing, measured map[string]bool) {
+	measured = map[string]bool{}
+	for end := now.Add(d); *now < end; *now = now.Add(20 * ms) {
+		l.Committed(*now, commit())
+		l.Ready(*now, 0)
+		for _, e := range l.out.Take().Send {
+			switch m := e.Message.(type) {
+			case *protocol.Listing:
+				listings = append(listings, m)
+			case *protocol.Echo:
+				measured[e.To] = true
+				l.Meter.Hear(*now, e.To, m)
+			}
+		}
+	}
+	return listings, measured
+}
+
+func TestALeaderMeasuresOnlyTheNotariesThatItsWalletTrusts(t *testing.T) {
+	t.Parallel()
+	directory, committee := notaries(t)
+	now := protocol.Instant(0).Add(time.Hour)
+	l := New(now, protocol.KeyFromSeed(protocol.Hash{}), protocol.Hash{}, new(node.Outbox))
+	l.Watched(now, "wallet", true)
+	l.Hear(now, directory, "wallet", &protocol.Listing{Trust: protocol.Trust{Notaries: committee.Identities()[:2]}})
+	l.Hear(now, directory, "stranger", &protocol.Listing{Trust: protocol.Trust{Notaries: committee.Identities()}})
+	listings, measured := run(l, &now, time.Minute, func() time.Duration { return ms })
+	if len(listings) != 1 || !maps.Equal(measured, map[string]bool{"wallet": true, "n0": true, "n1": true}) {
+		t.Errorf("it measures %v, and lists %d times", measured, len(listings))
+	}
+	l.Meter.Forget("n0")
+	l.Meter.Measure(now, "n0")
+	if listings, _ := run(l, &now, time.Minute, func() time.Duration { return ms }); listings != nil {
+		t.Errorf("it lists %v again for a peer that has only come back", listings[0])
+	}
+}
+
+// Every wallet in the network checks each listing.
+func TestCommitsThatFollowTheLoadAreSeldomListed(t *testing.T) {
+	t.Parallel()
+	now := protocol.Instant(0).Add(time.Hour)
+	l := New(now, protocol.KeyFromSeed(protocol.Hash{}), protocol.Hash{}, new(node.Outbox))
+	l.Watched(now, "wallet", true)
+	run(l, &now, time.Second, func() time.Duration { return ms })
+	if listings, _ := run(l, &now, time.Minute, func() time.Duration { return 25 * ms }); listings != nil {
+		t.Errorf("it lists a commit of %v", listings[0].Commit)
+	}
+	waves := func() time.Duration { return time.Duration(now.Sub(0)/(3*time.Second)%2)*80*ms + ms }
+	if listings, _ := run(l, &now, time.Minute, waves); len(listings) == 0 || len(listings) > 5 {
+		t.Errorf("ten waves of load are listed %d times", len(listings))
+	}
+	if listings, _ := run(l, &now, time.Minute, func() time.Duration { return 150 * ms }); len(listings) != 1 || listings[0].Commit != 150*ms {
+		t.Errorf("a lasting change is listed %d times", len(listings))
 	}
 }
