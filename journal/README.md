@@ -15,7 +15,7 @@ written; [docs/](../docs/architecture.md) says how they are. Designs that lost a
 
 | On | |
 |---|---|
-| Payments | [Two modes, one escrow](two-modes.md) · [Timeouts in universal mode](timeouts.md) · [The longest lock](longest-lock.md) · [Choosing a route and a committee](notary-selection.md) · [Choosing by delay](choosing-by-delay.md) · [One encoding, on plain TLS](encoding-and-links.md) · [Refunds after a restart](refunds-after-a-restart.md) · [Calling a payment off](withdrawals.md) · [Sharing a wallet](sharing-a-wallet.md) · [What an order waits for](what-an-order-waits-for.md) · [A quote that can be paid](quotes-that-can-be-paid.md) · [No final refusal by one clock](two-clocks.md) |
+| Payments | [Two modes, one escrow](two-modes.md) · [Timeouts in universal mode](timeouts.md) · [The longest lock](longest-lock.md) · [Choosing a route and a committee](notary-selection.md) · [Choosing by delay](choosing-by-delay.md) · [Load is not distance](load-is-not-distance.md) · [One encoding, on plain TLS](encoding-and-links.md) · [Refunds after a restart](refunds-after-a-restart.md) · [Calling a payment off](withdrawals.md) · [Sharing a wallet](sharing-a-wallet.md) · [What an order waits for](what-an-order-waits-for.md) · [A quote that can be paid](quotes-that-can-be-paid.md) · [No final refusal by one clock](two-clocks.md) |
 | The protocol | [Designing protocol 2](protocol-2.md) · [Protocol 2, measured](protocol-2-runs.md) · [Which hops lock when](parallel-locking.md) · [Protobuf from the same list of fields](formats.md) · [One break, with nothing lost](one-break.md) · [One version on the wire](one-version.md) |
 | Sharing a node | [Serving peers in turn](taking-turns.md) · [The flood workload](flood.md) · [What the defences cost](cost-of-fairness.md) |
 | Ledgers | [The engine and its storage](ledger-engine.md) · [Segments](segments.md) · [Fewer bytes](bytes.md) · [A ledger that forgets](horizon.md) · [A trial of the ledger's disk](disk-trial.md) · [The restart rule](restart-rule.md) · [Replicas that come and go](membership.md) · [Ten million accounts](large-book.md) · [Partial cuts](partial-cuts.md) · [Eras](eras.md) · [Which heads may stop a ledger](which-heads-count.md) · [Reconciling](reconciling.md) · [In flight at a restore](in-flight-at-a-restore.md) · [Proof moves money](proof-moves-money.md) · [Dating an acceptance](dating-an-acceptance.md) · [Demoting a silent replica](demotion.md) · [Binding a disk to its place](bound-disks.md) · [Copying by offset](copy-by-offset.md) · [A lone replica's clock](lone-clock.md) |

@@ -254,7 +254,7 @@ type WalletSettings struct {
 	// FoundAhead spares the first atomic payment a founding, which took 53 to 90 ms on one machine and needs every member up;
 	// the gain itself was not measured. It is off, except in generated networks, because a notary's seat is for good, and the
 	// committee may suit no route. Turn it on if all parties trust the same notaries. See journal/notary-engine.md.
-	FoundAhead bool `toml:"found_ahead" comment:"If no committee that it trusts is running when it starts, ask for one before any payment needs it."`
+	FoundAhead bool `toml:"found_ahead" comment:"When it starts, ask for any committee that it lacks, before a payment needs it."`
 
 	// Freezes has no effect, and is read only because earlier files have it. Every provider may freeze accounts.
 	Freezes bool `toml:"freezes,omitempty"`

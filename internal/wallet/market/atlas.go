@@ -27,7 +27,8 @@ type delays struct {
 	peers    map[string]time.Duration
 	bound    time.Duration   // For a peer that it does not name.
 	notaries []time.Duration // In the order of our trust.
-	missing  uint64          // A bit for each of those whose votes are often missing.
+	missing  uint64          // A bit for each of those whose votes are often missing,
+	guessed  uint64          // and for each that it does not name.
 }
 
 // longestDelay keeps sums of a stranger's figures from overflowing.
@@ -55,6 +56,9 @@ func (m *Market) readDelays(l *protocol.Listing, bound time.Duration) delays {
 			continue
 		}
 		d.notaries[i] = d.to(p.Name)
+		if _, named := d.peers[p.Name]; !named {
+			d.guessed |= 1 << i
+		}
 		if missing[p.Name] {
 			d.missing |= 1 << i
 		}

@@ -22,12 +22,14 @@ type committees struct {
 	newest   protocol.Instant   // and when it last grew.
 	// records has every committee that our ledger knows, trusted or not: a
 	// receipt must outlast a change of trust.
-	records    map[protocol.CommitteeID]*protocol.Charter
-	endings    map[string][]protocol.CommitteeID // What each notary last said has ended.
-	demands    flow.Recent[uint64, demand]       // By members.
-	founding   map[string]*founding              // By its members' names. No new entry or key may start the wait for one afresh.
-	provided   bool                              // It needs no committee founded ahead.
-	notaryNews protocol.Instant                  // When a link to a notary was last made or lost.
+	records                map[protocol.CommitteeID]*protocol.Charter
+	endings                map[string][]protocol.CommitteeID // What each notary last said has ended.
+	demands                flow.Recent[uint64, demand]       // By members.
+	founding               map[string]*founding              // By its members' names. No new entry or key may start the wait for one afresh.
+	provided               bool                              // It needs no committee founded ahead.
+	beganAhead, askedAhead protocol.Instant                  // When it first and last asked for those,
+	hadAhead               int                               // and how many there then were.
+	notaryNews             protocol.Instant                  // When a link to a notary was last made or lost.
 
 	bargain *bargain         // Nil unless one is being founded.
 	letDown protocol.Instant // When the last began that failed.
@@ -121,16 +123,30 @@ const (
 	foundingTime = 3 * time.Second // After this, suspect a member and try other notaries.
 )
 
-// Found asks for a committee from a club's notaries. It takes the first 3f+1 in
+// common returns a part of a club that other wallets trust too, as far as that leaves enough for a committee.
+// One of those notaries serves more routes, so that fewer committees are needed.
+func (m *Market) common(club route.Club) uint64 {
+	for _, p := range m.listers {
+		if narrower := club.Join(p.club); p.Role == config.Wallet && narrower.F == club.F && narrower.Viable() {
+			club = narrower
+		}
+	}
+	return club.Notaries
+}
+
+// Found asks for a committee from a club's notaries. It takes the first 3f+1 of those in common, in
 // order of key, so that wallets which ask at the same time ask for the same one.
 func (m *Market) Found(club route.Club) {
 	if !club.Viable() {
 		return
 	}
 	var notaries []*Peer
-	for i, p := range m.notaries {
-		if club.Notaries>>i&1 == 1 {
-			notaries = append(notaries, p)
+	common := m.common(club)
+	for _, some := range []uint64{common, club.Notaries &^ common} {
+		for i := range each(some) {
+			if i < len(m.notaries) {
+				notaries = append(notaries, m.notaries[i])
+			}
 		}
 	}
 	for range notaries {
@@ -178,30 +194,47 @@ func (m *Market) AwaitsQuorum() bool {
 func (m *Market) NotaryNews() protocol.Instant { return m.notaryNews }
 
 // LacksCommittee reports whether a first committee is still to be founded ahead.
-func (m *Market) LacksCommittee() bool {
-	return m.config.Wallet.FoundAhead && m.surveyed && !m.provided && len(m.charters) == 0
-}
+func (m *Market) LacksCommittee() bool { return m.foundsAhead() && len(m.charters) == 0 }
 
-// foundAhead asks for a first committee before any payment needs it. Founding
-// takes every member, so it is best done while all are up: with no notary to
-// spare, one that died before the first payment would stop atomic mode.
+func (m *Market) foundsAhead() bool { return m.config.Wallet.FoundAhead && m.surveyed && !m.provided }
+
+// mostAhead bounds the kinds of trust for which committees are founded ahead, since any wallet can list a new kind.
+const mostAhead = 4
+
+// foundAhead asks for committees before any payment needs them: one for each kind of trust among the wallets
+// that we could pay. Under load a founding holds payments up. It also takes every member, so it is best done while
+// all are up: with no notary to spare, one that died before the first payment would stop atomic mode.
 func (m *Market) foundAhead() {
-	if !m.LacksCommittee() {
+	if !m.foundsAhead() {
 		return
 	}
+	if m.now.Sub(m.askedAhead).Abs() < foundAgain && len(m.running()) == m.hadAhead {
+		m.out.WakeAt(m.askedAhead.Add(foundAgain))
+		return
+	}
+	m.beganAhead, m.askedAhead, m.hadAhead = cmp.Or(m.beganAhead, m.now), m.now, len(m.running())
+	var kinds []route.Club
+	lacking := false
 	for _, p := range m.listers {
-		if p.Role != config.Wallet || p.listing == nil || p.Name == m.config.Name {
+		kind := m.withUs(p)
+		if p.Role != config.Wallet || p.Name == m.config.Name || !kind.Viable() || slices.Contains(kinds, kind) || len(kinds) == mostAhead {
 			continue
 		}
 		o := Order{Receiver: protocol.Address{Ledger: p.Ledger}, Amount: 1, MaxCost: protocol.MaxAmount}
-		if plan := m.Search(&o, protocol.Atomic, m.now, func(*Edge, protocol.Amount) bool { return true }); plan != nil {
+		plan := m.Search(&o, protocol.Atomic, m.now, func(*Edge, protocol.Amount) bool { return true })
+		if plan == nil {
+			continue
+		}
+		if kinds = append(kinds, kind); plan.Charter == nil && !m.AwaitsQuorum() {
+			plan.Club.Notaries &^= m.seatedOn(seatsForSpeed)
 			m.Found(plan.Club)
-			m.out.WakeAt(m.now.Add(foundAgain))
-			m.provided = m.now.Sub(m.started).Abs() > 3*foundingTime // Payments will ask again.
-			return
+			lacking = true
 		}
 	}
-	m.provided = true
+	m.provided = !lacking || m.now.Sub(m.beganAhead).Abs() > 3*foundingTime // Payments will ask again.
+	if !m.provided {
+		m.out.WakeAt(m.now.Add(foundAgain))
+	}
 }
 
 // foundSuccessors replaces each committee that our ledger has used once a member has a new key, without waiting for

@@ -66,6 +66,15 @@ func (m *Market) unsound(p *Plan) uint64 {
 	return unsound
 }
 
+// guessed is the notaries whose distance from some part of the plan is taken at a published bound.
+func (p *Plan) guessed() uint64 {
+	guessed := p.last().wallet.guessed
+	for _, s := range p.sites {
+		guessed |= s.ledger.guessed
+	}
+	return guessed
+}
+
 // verdict is how long some members would take to have a plan settled everywhere, and at our own ledger.
 func (p *Plan) verdict(members, unsound uint64) (settled, receipt time.Duration) {
 	home, receiver, furthest := p.sites[0], p.last(), time.Duration(0)
@@ -145,6 +154,8 @@ func (m *Market) Chosen(p *Plan) {
 	seats, least, enough, wait := seatsForSpeed, max(Worthwhile, m.timings.load/2), minSaving, demandWait
 	if p.Club.Notaries&unsound != 0 {
 		seats, least, enough = seatsForRepair, Worthwhile, 0
+	} else if p.Club.Notaries&p.guessed() != 0 {
+		return // A member that is yet to be measured may be next door.
 	}
 	if p.Club.Notaries&unsound&up != 0 {
 		wait /= 2 // The ledger that misses its votes has waited already.

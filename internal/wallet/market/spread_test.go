@@ -60,3 +60,41 @@ func TestNoCommitteeIsFoundedForLoadOnTheSameNotaries(t *testing.T) {
 		t.Errorf("it founds %v, which would share no work", g.founded)
 	}
 }
+
+// A committee of the first notaries in order of key would, as a rule, serve neither neighbour.
+func TestOneCommitteeIsFoundedAheadForEachKindOfTrust(t *testing.T) {
+	g := newGlobe(t)
+	for _, name := range []string{"far", "HB", "HB2"} {
+		g.offer(name, "H", "B", 100)
+	}
+	g.offer("AH", "A", "H", 100)
+	for ledger, trusted := range map[string][]string{"B": notaries[:4], "H": notaries[4:]} {
+		l := protocol.Listing{Issued: g.now, Trust: protocol.Trust{F: 1}}
+		for _, name := range trusted {
+			l.Trust.Notaries = append(l.Trust.Notaries, g.Peer(name).Identity())
+		}
+		g.Step(g.WalletOf(ledger), g.signed(ledger+"/wallet", l))
+	}
+	g.config.Wallet.FoundAhead = true
+	for range 10 {
+		g.pass(time.Second)
+	}
+	if !slices.Equal(g.founded, []string{"n0 n1 n2 n3", "n4 n5 n6 n7"}) {
+		t.Errorf("it founds %q", g.founded)
+	}
+}
+
+func TestNoCommitteeIsFoundedForAMemberThatIsYetToBeMeasured(t *testing.T) {
+	g := newGlobe(t)
+	clear(g.place)
+	g.survey()
+	g.charter("n0 n1 n2 n3")
+	l := protocol.Listing{Issued: g.now}
+	for _, name := range notaries[1:] {
+		l.Delays = append(l.Delays, protocol.Delay{Peer: name})
+	}
+	g.ListedAtHome("A/0", &l)
+	if g.pay(time.Minute, protocol.Atomic, prompt); g.founded != nil {
+		t.Errorf("it founds %q", g.founded)
+	}
+}
