@@ -14,12 +14,16 @@ func init() {
 
 // Room tells a wallet where it can expect a yes without asking. A connector sends one for each
 // of its accounts to every wallet that watches its listing, and it stands until the next, or until the
-// link ends. It is no promise. Each amount is rounded down to a power of two.
+// link ends. It is no promise, and each amount is rounded down.
+//
+// Share, Small and Prompt are lines of credit: each bounds all that the wallet has under way through the account,
+// from an attempt's first escrow to its end. So they need not change as its payments come and go.
 type Room struct {
 	Ledger string // On which the connector pays out.
-	Room   Amount // The money that is free.
-	Share  Amount // What this wallet could have for payments that may wait, to any destination.
-	Prompt Amount // The same, for prompt payments.
+	Room   Amount // The money that is free, to a power of two.
+	Share  Amount // The line for any payment.
+	Small  Amount // That for one of at most Room ÷ Lightness,
+	Prompt Amount // and that for a prompt one.
 	Excess Amount // Unless it is zero, so much paid into the account would take it above its ceiling. It is rounded up.
 	// Paused says that the amounts are zero for a passing reason, such as a slow ledger, and not for lack of money.
 	Paused bool
@@ -27,8 +31,11 @@ type Room struct {
 	Capped Amount
 }
 
+// Lightness is how many times over a connector's free money covers a small payment.
+const Lightness = 32
+
 func (m *Room) Code(c *wire.Coder) {
-	c.Fields(&m.Ledger, &m.Room, &m.Share, &m.Prompt, &m.Excess, &m.Paused, &m.Capped)
+	c.Fields(&m.Ledger, &m.Room, &m.Share, &m.Prompt, &m.Excess, &m.Paused, &m.Capped, &m.Small)
 }
 
 // Limits has the largest and the longest payments that a connector takes. It comes just before each Listing, and stands for as long as that.

@@ -214,3 +214,6 @@ func (a *account) free() protocol.Amount {
 // roughly rounds down to a power of two: enough for a wallet to steer by, and
 // less than it could learn by making proposals.
 func roughly(a protocol.Amount) protocol.Amount { return 1 << bits.Len64(uint64(a)) >> 1 }
+
+// nearly rounds down to a power of two, or to one and a half times that.
+func nearly(a protocol.Amount) protocol.Amount { return a & (roughly(a) | roughly(a)/2) }

@@ -44,10 +44,7 @@ func TestAtMostHalfOfAnAccountIsInUniversalPayments(t *testing.T) {
 
 func TestGriefersLeaveRoomUnderTheCap(t *testing.T) {
 	d := newCautiousDesk(t, func(*config.ConnectorSettings) {})
-	for d.told().Share >= 2 { // Nor is a wallet refused that stays within its room.
-		out := d.told().Share / 2
-		d.propose(d.proposed, 2*out+1, out, protocol.OK)
-	}
+	d.useUp(anyLine) // Nor is a wallet refused that stays within its line.
 	if left := d.universalLeft(d.accounts["B"]); left < money/10 {
 		t.Errorf("they have left %d", left)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/protocol"
 )
 
@@ -17,6 +18,8 @@ const (
 	// So beyond the first few, a wallet hears of a larger share of the same money only once in swingEvery.
 	swingEvery = 5 * time.Second
 	freeSwings = 3
+	// A wallet that is short of its line may also hear of a longer one after every so many payments.
+	paymentsForNews = 32
 
 	// Everybody's room is worked out again when enough money has moved, or after reviewEvery.
 	reviewEvery = time.Second
@@ -38,6 +41,7 @@ type reader struct {
 	told       protocol.Room
 	rose, used protocol.Instant
 	swung      protocol.Instant // Its good news so far is paid for, at one in swingEvery, by then.
+	payments   int              // Since it last had any.
 }
 
 func (n *news) find(wallet string) *reader {
@@ -55,6 +59,7 @@ func (n *news) use(now protocol.Instant, wallet string) {
 			n.due = now
 		}
 		r.used = now
+		r.payments++
 	}
 }
 
@@ -104,19 +109,32 @@ func (c *Connector) offerable(a *account) protocol.Amount {
 }
 
 func (c *Connector) tell(a *account, r *reader, free protocol.Amount) {
-	share, prompt := a.pool.Room(c.now, r.wallet, min(free, c.freeFor(a, protocol.Universal))) // A share must hold in either mode.
-	room := protocol.Room{Ledger: a.id, Room: roughly(free), Share: roughly(share), Prompt: roughly(prompt), Excess: a.excess()}
+	line := a.pool.Line(c.now, r.wallet, min(free, c.freeFor(a, protocol.Universal))) // It must hold in either mode.
+	if free == 0 {
+		line = liquidity.Line{}
+	}
+	room := protocol.Room{Ledger: a.id, Room: roughly(free), Share: nearly(line.Any), Small: nearly(line.Light), Prompt: nearly(line.Prompt), Excess: a.excess()}
 	left := c.universalLeft(a)
 	kept := room
-	kept.Room, kept.Share, kept.Prompt = min(room.Room, r.told.Room), min(room.Share, r.told.Share), min(room.Prompt, r.told.Prompt)
-	kept.Capped = r.told.Capped
+	kept.Room, kept.Capped = min(room.Room, r.told.Room), r.told.Capped
+	kept.Share, kept.Small, kept.Prompt = r.told.Share, r.told.Small, r.told.Prompt
+	if line.Any < kept.Share || line.Light < kept.Small || line.Prompt < kept.Prompt || kept.Room < r.told.Room {
+		// What has begun to fall often goes on, so all are cut deep, but for one that the wallet needs.
+		deep := func(told, line protocol.Amount) protocol.Amount { return min(told, nearly(line/2)) }
+		kept.Share, kept.Prompt = deep(kept.Share, line.Any), deep(kept.Prompt, line.Prompt)
+		kept.Small = max(deep(kept.Small, line.Light), min(kept.Small, nearly(min(4*min(line.Held, protocol.MaxAmount), line.Light-line.Light/8))))
+	}
 
-	// A number that hovers about a power of two is not news each time that it crosses.
-	better := free > 3*kept.Room || share > 3*kept.Share || prompt > 3*kept.Prompt || r.told.Capped != 0 && left/3 > r.told.Capped/2
+	// A number that hovers about a step is not news each time that it crosses.
+	better := free > 3*kept.Room || line.Any > 3*kept.Share || line.Light > 3*kept.Small || line.Prompt > 3*kept.Prompt || r.told.Capped != 0 && left/3 > r.told.Capped/2
+	short := kept.Small/4 <= line.Held && nearly(line.Light-line.Light/4) > kept.Small
 	next := r.rose.Add(goodNewsEvery)
-	if c.now.Sub(r.used) > lately {
+	switch {
+	case c.now.Sub(r.used) > lately:
 		next = r.rose.Add(idleGoodNewsEvery)
-	} else if free <= 3*kept.Room {
+	case r.payments >= paymentsForNews && short:
+		better = true
+	case free <= 3*kept.Room:
 		next = max(next, r.swung.Add(-freeSwings*swingEvery))
 	}
 	switch {
@@ -128,12 +146,10 @@ func (c *Connector) tell(a *account, r *reader, free protocol.Amount) {
 			a.news.due = next
 		}
 	default:
-		r.rose, r.swung = c.now, min(max(r.swung, c.now), c.now.Add(freeSwings*swingEvery)).Add(swingEvery)
+		r.rose, r.swung, r.payments = c.now, min(max(r.swung, c.now), c.now.Add(freeSwings*swingEvery)).Add(swingEvery), 0
 	}
-	for _, amount := range [...]protocol.Amount{room.Share, room.Prompt} {
-		if amount > 0 {
-			a.news.slack = min(a.news.slack, amount/4)
-		}
+	if room.Share > 0 {
+		a.news.slack = min(a.news.slack, line.Any-room.Share*7/8)
 	}
 	// The cap is told only while it is below the share.
 	if left < room.Share && room.Capped == 0 || left < room.Capped/2 {

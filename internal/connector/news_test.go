@@ -1,35 +1,64 @@
 package connector
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/protocol"
 )
 
 func (d *desk) told() protocol.Room { return d.rooms[len(d.rooms)-1] }
 
-func TestAWalletThatStaysWithinItsRoomIsNotRefused(t *testing.T) {
-	d := newDesk(t, vfs.NewMem())
-	if want := (protocol.Room{Ledger: "B", Room: 65536, Share: 32768, Prompt: 32768}); d.told() != want {
-		t.Fatalf("a new watcher was told %+v, and should be told %+v", d.told(), want)
+// useUp proposes payments of a line's sort, each from a new sender, until that line is full. It returns their sum.
+func (d *desk) useUp(line func(protocol.Room) (limit, largest protocol.Amount)) (spent protocol.Amount) {
+	for {
+		limit, largest := line(d.told())
+		out := min(limit-spent, largest)
+		if out <= 0 {
+			return spent
+		}
+		d.propose(d.proposed, 2*out+1, out, protocol.OK)
+		spent += out
 	}
-	for d.told().Share >= 2 {
-		out := d.told().Share / 2
-		d.propose(1, 2*out+1, out, protocol.OK)
-		if d.proposed > 100 {
-			t.Fatalf("its room never ran out: %+v", d.told())
+}
+
+func anyLine(r protocol.Room) (limit, largest protocol.Amount) { return r.Share, max(r.Share/3, 1) }
+
+func smallLine(r protocol.Room) (limit, largest protocol.Amount) {
+	return r.Small, r.Room / protocol.Lightness
+}
+
+func TestAWalletThatStaysWithinItsLinesIsNotRefused(t *testing.T) {
+	first := protocol.Room{Ledger: "B", Room: 65536, Share: 24576, Small: 32768, Prompt: 24576}
+	for name, line := range map[string]func(protocol.Room) (_, _ protocol.Amount){"any": anyLine, "small": smallLine} {
+		d := newDesk(t, vfs.NewMem())
+		if d.told() != first {
+			t.Fatalf("a new watcher was told %+v, and should be told %+v", d.told(), first)
+		}
+		if limit, _ := line(first); d.useUp(line) != limit || len(d.rooms) != 1 {
+			t.Errorf("its own payments of the sort %q changed its lines: %+v", name, d.rooms)
 		}
 	}
-	if d.told().Prompt < 16384 {
-		t.Fatalf("payments that may wait took the room of prompt ones: %+v", d.told())
+}
+
+func TestALineShrinksAsOthersTakeTheMoney(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	pool := d.accounts["B"].pool
+	for i := range 45 {
+		pool.Adopt(d.clock, liquidity.Request{Origin: fmt.Sprint("other", i%3), Sender: uint64(i), Receiver: uint64(i), Amount: money / 100, Wait: time.Second})
 	}
-	d.clock = d.clock.Add(holdTime + time.Millisecond)
-	if d.show("B"); d.told().Share != 32768 {
-		t.Fatalf("the proposals have lapsed, and it was told %+v", d.told())
+	d.balance -= pool.Held()
+	d.show("B")
+	if spent := d.useUp(smallLine); spent == 0 || spent > money/20 {
+		t.Errorf("others hold %d, and the wallet's line took %d", pool.Held()-spent, spent)
+	}
+	if d.told().Prompt < 4096 {
+		t.Errorf("payments that may wait took the room of prompt ones: %+v", d.told())
 	}
 }
 
@@ -57,13 +86,14 @@ func TestTighterLimitsAreToldAtOnce(t *testing.T) {
 func TestSharesThatKeepSwingingAreLittleNews(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
 	for range 30 {
-		d.propose(1, money/2+1, money/4, protocol.OK)
-		if d.told().Share >= 32768 {
-			t.Fatalf("a quarter of the money is taken, and the wallet believes %+v", d.told())
+		other := d.accounts["B"].pool.Adopt(d.clock, liquidity.Request{Origin: "other", Amount: money / 3, Wait: time.Second})
+		d.propose(1, 3, 1, protocol.OK)
+		d.balance -= money / 3
+		if d.show("B"); d.told().Share > money/20 {
+			t.Fatalf("a third of the money is taken, and the wallet believes %+v", d.told())
 		}
-		for _, p := range d.proposals {
-			d.forget(p)
-		}
+		other.End(d.clock, false)
+		d.balance = money
 		d.clock = d.clock.Add(goodNewsEvery)
 		d.show("B")
 	}
@@ -71,7 +101,7 @@ func TestSharesThatKeepSwingingAreLittleNews(t *testing.T) {
 		t.Errorf("30 swings took %d messages", len(d.rooms))
 	}
 	d.clock = d.clock.Add(swingEvery)
-	if d.show("B"); d.told().Share != 32768 {
+	if d.show("B"); d.told().Share != 24576 {
 		t.Errorf("they have ended, and the wallet believes %+v", d.told())
 	}
 }

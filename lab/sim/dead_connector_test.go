@@ -9,7 +9,8 @@ import (
 	"example.com/relay/protocol"
 )
 
-// The cheaper of two connectors hangs, and closes no link. A payment that comes a second later locks nothing for it.
+// The cheaper of two connectors hangs, and closes no link. A universal payment that comes a second later locks nothing for it.
+// An atomic one can be withdrawn, so it is the one to find out, and nothing is locked a second after that.
 func TestNothingIsLockedForAConnectorThatHasBeenSilentForASecond(t *testing.T) {
 	for _, c := range []struct {
 		mode client.Mode
@@ -25,13 +26,21 @@ func TestNothingIsLockedForAConnectorThatHasBeenSilentForASecond(t *testing.T) {
 			}
 			connectors := []*machine{s.named["c0"], s.named["c1"]}
 			s.delay(connectors, s.others(connectors...), c.away)
-			play("wait 5s\npay first mode=%s\nsettle\npause c0\nwait 1s\npay second mode=%[1]s", c.mode)
-			o := s.byKey["second"]
-			if !s.await(3*time.Second, func() bool { return o.answer != nil && o.answer.State == client.Paid }) {
+			play("wait 5s\npay first mode=%s\nsettle\npause c0\nwait 1s", c.mode)
+			if c.mode == client.Atomic {
+				play("pay scout mode=atomic\nwait 1s")
+			}
+			play("pay second mode=%s", c.mode)
+			o, scout := s.byKey["second"], s.byKey["scout"]
+			paid := func(o *order) bool { return o == nil || o.answer != nil && o.answer.State == client.Paid }
+			if scout != nil && !s.await(2*time.Second, func() bool { return paid(scout) }) {
+				t.Fatal(s.tell(scout))
+			}
+			if !s.await(3*time.Second, func() bool { return paid(o) }) {
 				t.Fatal(s.tell(o))
 			}
 			for _, e := range s.audit.shown {
-				if e.ledger == "A" && e.State != protocol.Voided && (e.Payee == "c0") != (e.order != o) {
+				if e.ledger == "A" && e.State != protocol.Voided && e.order != scout && (e.Payee == "c0") != (e.order != o) {
 					t.Errorf("%s has %s", e.order.Key, describe(&e.Escrow))
 				}
 			}

@@ -206,28 +206,6 @@ func (p *Pool) judge(now protocol.Instant, a *Allotment, free protocol.Amount) D
 	return d
 }
 
-// Room is the most that an origin can expect to get for a payment that may wait, and for a prompt one,
-// whatever its destination and next hop, unless its receiver is suspect.
-func (p *Pool) Room(now protocol.Instant, origin string, free protocol.Amount) (share, prompt protocol.Amount) {
-	if p.limits.Off {
-		return free, free
-	}
-	room := func(class Class) protocol.Amount {
-		limit := percent(p.freeFor(now, class, free), p.percentage(Heavy))
-		if p.held[class] == 0 {
-			return min(limit, free, protocol.MaxAmount)
-		}
-		// No corridor holds more than its origin, and no destination or next hop more than everyone.
-		own := protocol.Amount(0)
-		if h := p.shared[bucketKey{kind: Origin, class: class, name: origin}]; h != nil {
-			own = h.amount
-		}
-		return max(min(limit-own, 2*limit-p.held[class], free, protocol.MaxAmount), 0)
-	}
-	share = min(room(Brief), room(Long))
-	return share, max(share, room(Prompt))
-}
-
 // Passing reports whether an amount would be admitted if nothing else were held, and so is worth waiting for.
 func (p *Pool) Passing(amount, free protocol.Amount) bool {
 	money := free + p.Held()

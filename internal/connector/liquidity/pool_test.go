@@ -306,7 +306,7 @@ func TestSharesArePercentagesOfMoreThanOnePaymentCanMove(t *testing.T) {
 			t.Errorf("a corridor got %d of %d", locked, money)
 		}
 		a.expect(t, true, "another corridor", a.stranger("V", "M", protocol.MaxAmount))
-		if share, _ := a.Room(a.now, "U", a.free); share != protocol.MaxAmount {
+		if share := a.Line(a.now, "U", a.free).Any; share != protocol.MaxAmount {
 			t.Errorf("another origin is told to expect %d", share)
 		}
 	}

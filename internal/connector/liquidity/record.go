@@ -32,7 +32,7 @@ const (
 	grace = time.Second
 	// A party is light while it has, or has just been refused, less than one
 	// part in lightness of the free money.
-	lightness = 32
+	lightness = protocol.Lightness
 	// A receiver's debt counts once it is what a light party would owe after this many seconds.
 	tolerance = 0.5
 	// A wallet's counts once its idle proposals come to all the free money for

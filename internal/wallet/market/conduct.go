@@ -135,7 +135,8 @@ func (m *Market) Carried(hops []protocol.Hop, paid Carriage) {
 	for i := 1; i < len(hops); i++ {
 		if c := m.peers[hops[i-1].Payee]; c != nil && m.joins(&protocol.Pair{From: hops[i-1].Ledger, To: hops[i].Ledger}) {
 			c.open(hops[i-1].Ledger).carried, c.open(hops[i].Ledger).carried = paid, paid
-			c.alive = max(c.alive, m.now.Add(paid.Prepared.Sub(paid.Settled)))
+			c.alive, c.tried = max(c.alive, m.now.Add(paid.Prepared.Sub(paid.Settled))), 0
+			c.goodwill = min(c.goodwill+1, mostOverruns*paymentsForOverrun)
 		}
 	}
 }

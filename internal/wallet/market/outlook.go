@@ -19,6 +19,7 @@ type outlook struct {
 	doubted    protocol.Instant // Until then we ask it first,
 	firmly     protocol.Instant // and until then however often it says yes.
 	lateNos    int              // In a row, each soon after we had stopped asking.
+	goodwill   int              // Payments that it has carried, and that have yet to excuse a refusal.
 	rests      []rest
 	withheld   map[string]penalty // It is not asked to lock early for payments to these ledgers.
 }
@@ -29,7 +30,7 @@ type account struct {
 	told    bool            // It has sent that Room on this link.
 	heeded  room            // What its latest answer said.
 	peak    room            // The most that it has lately had before that.
-	unseen  protocol.Amount // In our payments that are on their way to it unasked, which Room may not show.
+	spent   protocol.Amount // In our attempts that are under way. It counts against the lines in Room.
 	carried Carriage        // The latest.
 }
 
@@ -64,8 +65,8 @@ const (
 	// Each yes takes assurance off that, down to leastDoubt. A busy network would otherwise ask about every payment, just when it has a backlog.
 	assurance  = 100 * time.Millisecond
 	leastDoubt = time.Second
-	// margin is how many times over a payment must fit, since others use the same money.
-	margin = 2
+	// Lines overlap, so an honest connector now and then refuses what fitted ours. It may, once in so many payments, and so many times at once.
+	paymentsForOverrun, mostOverruns = 32, 32
 	// witnesses is how many destinations must lack a connector's consents at once, before none is asked of it.
 	witnesses = 3
 )
@@ -127,7 +128,7 @@ func WithinLimits(e *Edge, out protocol.Amount) bool {
 func HasRoom(e *Edge, out protocol.Amount) bool {
 	in, _ := e.Pair.Price(out)
 	from, to := e.Connector.account(e.Pair.From), e.Connector.account(e.Pair.To)
-	return (from == nil || !from.told || from.Excess == 0 || in <= from.Excess/2) && (to == nil || !to.told || out <= to.Share)
+	return (from == nil || !from.told || from.Excess == 0 || in <= from.Excess/2) && (to == nil || !to.told || to.fits(out, false))
 }
 
 // WithinCap is HasRoom for what a connector will risk in a mode.
@@ -142,25 +143,32 @@ func SurelyFits(e *Edge, mode protocol.Mode, out protocol.Amount) bool {
 	return to != nil && to.told && HasRoom(e, out) && WithinCap(e, mode, out)
 }
 
-// A Spending is some of a connector's money that a payment is on its way to take.
+// A Spending is the part of our line at a connector that an attempt takes.
 type Spending struct {
 	account *account
 	amount  protocol.Amount
 }
 
-// Spend begins one, for a payment that the connector was Sure of.
-func (o *outlook) Spend(ledger string, amount protocol.Amount) Spending {
-	a := o.open(ledger)
-	amount = min(amount, protocol.MaxAmount-a.unseen)
-	a.unseen += amount
-	return Spending{a, amount}
+// Spend begins those of a route, one for each connector.
+func (m *Market) Spend(hops []protocol.Hop, into []Spending) {
+	for i := range min(len(hops)-1, len(into)) {
+		if c, out := m.peers[hops[i].Payee], &hops[i+1]; c != nil {
+			c.try(m.now)
+			a := c.open(out.Ledger)
+			into[i] = Spending{a, min(out.Amount, mostSpent-a.spent)}
+			a.spent += into[i].amount
+		}
+	}
 }
 
-// End says that the connector's Room now allows for it. It does nothing the second time.
+// mostSpent is beyond any line, and leaves room to add a payment.
+const mostSpent = 2 * protocol.MaxAmount
+
+// End follows the attempt's. It does nothing the second time.
 func (s *Spending) End() {
 	if s.account != nil {
-		s.account.unseen -= s.amount
-		s.account = nil
+		s.account.spent -= s.amount
+		*s = Spending{}
 	}
 }
 
@@ -172,14 +180,31 @@ func (o *outlook) Sure(now protocol.Instant, ledger string, amount protocol.Amou
 // Fits reports whether we could, if it were taken at its word.
 func (o *outlook) Fits(ledger string, amount protocol.Amount, prompt bool) bool {
 	a := o.account(ledger)
-	if a == nil || !a.told {
-		return false
+	return a != nil && a.told && a.fits(amount, prompt)
+}
+
+// Crowds reports whether an ordinary payment would take us near the end of our line at a connector. One that is large is worth a question.
+func (o *outlook) Crowds(ledger string, amount protocol.Amount, prompt bool) bool {
+	a := o.account(ledger)
+	return a != nil && a.told && a.small(amount) && amount+a.spent > a.line(amount, prompt)/3*2
+}
+
+func (a *account) small(amount protocol.Amount) bool { return amount <= a.Room.Room/protocol.Lightness }
+
+func (a *account) fits(amount protocol.Amount, prompt bool) bool {
+	return amount+a.spent <= a.line(amount, prompt)
+}
+
+// line is the one that bounds a payment.
+func (a *account) line(amount protocol.Amount, prompt bool) protocol.Amount {
+	line := a.Share
+	if a.small(amount) {
+		line = max(line, a.Small)
 	}
-	share := a.Share
 	if prompt {
-		share = a.Prompt
+		line = max(line, a.Prompt)
 	}
-	return margin*(amount+a.unseen) <= share
+	return line
 }
 
 // Doubted reports whether the peer has lately refused us, or let us down.
@@ -211,6 +236,15 @@ func (o *outlook) DoubtAfterLateNo(now protocol.Instant, passing bool) {
 		o.firmly = o.doubted
 	}
 	o.lateNos = min(o.lateNos+1, 10)
+}
+
+// Overrun reports whether a refusal for want of room is one of the few that put nobody in doubt, and counts it if so.
+func (o *outlook) Overrun(why protocol.Refusal) bool {
+	if why != protocol.OverLimit && why != protocol.NoLiquidity || o.goodwill < paymentsForOverrun {
+		return false
+	}
+	o.goodwill -= paymentsForOverrun
+	return true
 }
 
 // A Service is payments of one mode between two ledgers. A wallet's only one is the zero Service.

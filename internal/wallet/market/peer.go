@@ -72,6 +72,9 @@ func (p *Peer) Reachable() bool { return !p.lost && !p.silent }
 // Linked reports whether the peer has answered on its present link, however slow its answers are.
 func (p *Peer) Linked() bool { return p.linked }
 
+// Asleep reports whether we have no use for a link with it.
+func (p *Peer) Asleep() bool { return !p.watched && p.Reachable() }
+
 // Lost reports whether it has no link, though we have tried for one.
 func (p *Peer) Lost() bool { return p.lost }
 

@@ -1,6 +1,7 @@
 package market
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 )
 
 // A machine that loses power closes no link, and a universal escrow for its connector stays locked until it expires.
-// So a connector that has shown no life for a while is asked before anything is locked for it. One that is in use shows life by carrying payments.
+// So a connector that has shown no life for a while is asked before such an escrow is locked for it. One that is in use shows life by carrying payments.
 
 const (
 	// freshFor leaves a commit's time of the second after which nothing is to be locked for a silent connector.
@@ -22,20 +23,29 @@ const (
 type pulse struct {
 	alive   protocol.Instant // When it last surely was.
 	sounded protocol.Instant // When we sent it an echo that it has yet to answer, or zero.
+	tried   protocol.Instant // When we first sent it a payment since it last showed life, or zero.
 	until   protocol.Instant // The end of its sounding, or zero.
 }
 
-func (p *pulse) hear(now protocol.Instant) { p.alive, p.sounded = now, 0 }
+func (p *pulse) hear(now protocol.Instant) { p.alive, p.sounded, p.tried = now, 0, 0 }
+
+func (p *pulse) try(now protocol.Instant) { p.tried = cmp.Or(p.tried, now) }
 
 // Lively reports whether money may be locked for a connector unasked, as far as its silence goes. An atomic escrow can be withdrawn
-// without the connector, so a distant one is then given the benefit of the doubt, until it leaves an echo unanswered.
+// without the connector, so that is then given the benefit of the doubt, until a payment has gone quiet or a distant one leaves an echo unanswered.
 func (m *Market) Lively(c *Peer, mode protocol.Mode) bool {
 	lag := m.meter.Strain.Lag()
 	if m.now.Sub(c.alive).Abs() < freshFor+lag {
 		return true
 	}
-	trip := m.RoundTrip(c)
-	return mode == protocol.Atomic && trip >= Worthwhile && (c.sounded == 0 || m.now.Sub(c.sounded) < trip+soundEvery+lag)
+	switch trip := m.RoundTrip(c); {
+	case mode != protocol.Atomic:
+		return false
+	case trip < Worthwhile:
+		return c.tried == 0 || m.now.Sub(c.tried).Abs() < freshFor+lag
+	default:
+		return c.sounded == 0 || m.now.Sub(c.sounded) < trip+soundEvery+lag
+	}
 }
 
 // Sound follows the choice of a plan.

@@ -4,21 +4,39 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
 
 func TestARefusalThatItsRoomForetoldPutsNoConnectorInDoubt(t *testing.T) {
 	for why, doubted := range map[protocol.Refusal]bool{protocol.OverLimit: false, protocol.NoLiquidity: false, protocol.PriceTooLow: true} {
 		c := newFarCounter(t)
-		c.order("large", 1000, 10*time.Second)
+		c.order("large", 1025, 10*time.Second)
 		c.answerReads(1<<20, nil)
 		proposals := sent[*protocol.Propose](c)
 		if len(proposals) != 1 {
-			t.Fatalf("a payment beyond half of its share had %d proposals", len(proposals))
+			t.Fatalf("a payment beyond our line had %d proposals", len(proposals))
 		}
 		c.Round("honest", &protocol.Answer{Tag: proposals[0].Tag, Refusal: why, Room: 512, Share: 512})
 		if got := c.Market.Peer("honest").Doubted(c.now); got != doubted {
 			t.Errorf("after %s, doubted: %v", why, got)
+		}
+	}
+}
+
+func TestOnlyAFewOverrunsAreExcused(t *testing.T) {
+	c := newFarCounter(t)
+	connector, p := c.Market.Peer("honest"), c.order("k", 10, 10*time.Second)
+	for carried, want := range map[int]int{0: 0, 64: 2, 32_000: 32} {
+		for range carried {
+			c.Market.Carried(p.Hops, market.Carriage{})
+		}
+		excused := 0
+		for !connector.Overrun(protocol.PriceTooLow) && connector.Overrun(protocol.OverLimit) {
+			excused++
+		}
+		if excused != want {
+			t.Errorf("after %d payments, %d refusals were excused", carried, excused)
 		}
 	}
 }

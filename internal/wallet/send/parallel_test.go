@@ -59,9 +59,9 @@ func TestOnlyAYesInDoubtIsAskedFor(t *testing.T) {
 		within time.Duration
 		asks   bool
 	}{
-		"it fits twice":       {func(*counter) {}, 512, brief, false},
-		"it does not":         {func(*counter) {}, 513, brief, true},
-		"we have just sent":   {func(c *counter) { c.order("before", 500, brief) }, 13, brief, true},
+		"it fits":             {func(*counter) {}, 1024, brief, false},
+		"it does not":         {func(*counter) {}, 1025, brief, true},
+		"we have just sent":   {func(c *counter) { c.order("before", 1012, brief) }, 13, brief, true},
 		"the deadline is far": {func(*counter) {}, 10, 2 * longestUnasked, true},
 		"it has refused us":   {func(c *counter) { c.Market.Peer("honest").Doubt(clock) }, 10, brief, true},
 		"the receiver screens": {func(c *counter) {

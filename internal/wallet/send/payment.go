@@ -60,7 +60,7 @@ type payment struct {
 
 	proposal
 	locking
-	unseen   [config.MaxRoute - 1]market.Spending // What its connectors' Rooms may not yet show.
+	spent    [config.MaxRoute - 1]market.Spending // Of our lines at its connectors.
 	spare    *protocol.PaymentSignature           // From the receiver's wallet, unchecked.
 	*pursuit                                      // Nil while the attempt goes well.
 }

@@ -21,6 +21,9 @@ const (
 	// A connector's Room says nothing of how long it will hold money, so a later deadline than this is always proposed.
 	longestUnasked = time.Minute
 
+	// crowdedTime is what it is taken to cost to use the last of our line at a connector: questions, and now and then a no.
+	crowdedTime = 100 * time.Millisecond
+
 	invitedShare = 8 // One proposal in so many goes to the receiver for no other reason.
 
 	maxRounds = 32
@@ -213,19 +216,28 @@ func (s *Sender) doubtful(p *payment, plan *market.Plan) (edges []*market.Edge) 
 	return edges
 }
 
-// surer returns a plan on which nobody need be asked, if the round trip that it saves is worth its price to the
+// surer returns a plan on which fewer need be asked, if the time that it saves is worth its price to the
 // sender. Otherwise it returns the plan given. The cheapest connector is often the one that is short of money.
 func (s *Sender) surer(p *payment, plan *market.Plan) *market.Plan {
-	var asking time.Duration
-	for _, e := range s.doubtful(p, plan) {
-		asking = max(asking, s.market.RoundTrip(e.Connector), s.market.RoundTrip(plan.Receiver))
+	var asking, crowding time.Duration
+	for i, e := range plan.Edges {
+		out := plan.Amounts[i+1]
+		if !s.sure(p, e, out) {
+			asking = max(asking, s.market.RoundTrip(e.Connector), s.market.RoundTrip(plan.Receiver))
+		}
+		if e.Connector.Crowds(e.Pair.To, out, p.prompt) {
+			crowding += crowdedTime
+		}
 	}
-	if asking < market.Worthwhile || s.wary(p) || p.turn.granted != nil || p.Order.Exact() || plan.Receiver.WantsInvite(s.now) {
+	if asking+crowding < market.Worthwhile || s.wary(p) || p.turn.granted != nil || p.Order.Exact() || plan.Receiver.WantsInvite(s.now) {
 		return plan
 	}
 	o := limits(&p.note)
-	other := s.market.Search(o, p.Mode, p.Deadline, func(e *market.Edge, out protocol.Amount) bool { return s.sure(p, e, out) })
-	if other != nil && (p.Mode == protocol.Universal || other.Charter != nil) && other.Beats(plan, asking, o) {
+	other := s.market.Search(o, p.Mode, p.Deadline, func(e *market.Edge, out protocol.Amount) bool {
+		// Nearby, one that sleeps will do too, or it would never tell us of its line.
+		return s.sure(p, e, out) && !e.Connector.Crowds(e.Pair.To, out, p.prompt) || asking < market.Worthwhile && e.Connector.Asleep() && !s.market.Avoids(e, o.Sender)
+	})
+	if other != nil && (p.Mode == protocol.Universal || other.Charter != nil) && other.Beats(plan, asking+crowding, o) {
 		return other
 	}
 	return plan
@@ -303,7 +315,7 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	if m.Refusal != protocol.OK {
 		p.failed, p.Failure = true, failure{m.Refusal, from.Name}
 	}
-	if m.Refusal != protocol.OK && !aboutAccount(m.Refusal) && suspect == nil && (isReceiver || !s.foretold(p, q, m.Refusal)) {
+	if m.Refusal != protocol.OK && !aboutAccount(m.Refusal) && suspect == nil && (isReceiver || !s.foretold(p, q, m.Refusal) && !from.Overrun(m.Refusal)) {
 		from.Doubt(s.now)
 	}
 	switch {

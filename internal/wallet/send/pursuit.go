@@ -107,9 +107,11 @@ func (p *pursuit) calledOff() bool {
 // refusedLate takes a no from a connector that was never asked. It has broken no promise, so it is
 // not penalized, but the attempt is over.
 func (s *Sender) refusedLate(p *payment, connector *market.Peer, why protocol.Refusal) {
-	connector.DoubtAfterLateNo(s.now, passing(why))
-	if why == protocol.OverLimit {
-		s.doubt(p)
+	if !connector.Overrun(why) {
+		connector.DoubtAfterLateNo(s.now, passing(why))
+		if why == protocol.OverLimit {
+			s.doubt(p)
+		}
 	}
 	if p.refusal.Refusal == protocol.OK {
 		p.refusal = failure{why, connector.Name}
@@ -137,7 +139,6 @@ func (s *Sender) investigate(p *payment) {
 		}
 		s.after(s.patience(p)<<min(p.looks, 4), p)
 		p.looks++
-		p.seen() // Or one that is stuck would have every later payment proposed.
 	}
 	s.useSpare(p)
 	if !p.calledOff() && s.revoked(p) {

@@ -56,7 +56,7 @@ func (s *Sender) sealed(request *preparation) {
 		a = s.attempt(p, a.Terms)
 	}
 	if a == nil { // Somebody has left the directory since it agreed.
-		p.seen()
+		p.freeLines()
 		p.cover(0)
 		s.propose(p)
 		return

@@ -40,11 +40,7 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 	s.chooseLocking(p)
 	s.enter(p, preparing)
 	p.cover(p.Cost(p.plan.Cost()))
-	for i, e := range p.plan.Edges {
-		if !slices.Contains(p.asked, e) { // One that has agreed has set the money aside already.
-			p.unseen[i] = e.Connector.Spend(e.Pair.To, p.plan.Amounts[i+1])
-		}
-	}
+	s.spend(p)
 	s.seal(p, &terms)
 }
 

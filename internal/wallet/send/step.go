@@ -78,7 +78,7 @@ func (s *Sender) enter(p *payment, next stage) {
 	p.stage, p.wake = next, 0
 	s.gate.Leave(&p.place)
 	if next != held {
-		p.seen()
+		p.freeLines()
 	}
 	p.visits++
 	s.hangUp(p)
