@@ -33,8 +33,8 @@ var Recipes = []Recipe{
 	{Name: "regional", Rate: 800_000, Seconds: 300, build: meridian, copies: 4, About: "Four Meridians in a ring: 160 ledgers and 1,200 connectors."},
 	{Name: "national", Rate: 100_000_000, Seconds: 300, build: meridian, copies: 10, About: "Ten Meridians in a ring: 400 ledgers and 3,000 connectors."},
 
-	{Name: "surge", Rate: peak, Seconds: 40, load: surge(2, "42.5"), About: "Twice the top rate for 20 s, with three reads of status for each order."},
-	{Name: "surge-five", Rate: peak, Seconds: 40, load: surge(5, "14"), About: "The same at five times the top rate."},
+	{Name: "surge", Rate: peak, Seconds: 40, load: surge(2, "45"), About: "Twice the top rate for 20 s, with three reads of status for each order."},
+	{Name: "surge-five", Rate: peak, Seconds: 40, load: surge(5, "18"), About: "The same at five times the top rate."},
 	{Name: "overload", Rate: peak, Seconds: 85, load: overload, About: "Twice the top rate for a minute, and then half of it."},
 	{Name: "surge-one", Rate: peak, Seconds: 40, load: surgeOfOne, About: "One customer orders twice the top rate, beside steady payments."},
 	{Name: "starved", Rate: peak, Seconds: 50, load: starved(10), About: "At the top rate, the nodes lose three quarters of their cores for 25 s."},
