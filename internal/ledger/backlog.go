@@ -305,6 +305,9 @@ func (l *leader) crowds(c *caller, command wire.Value) bool {
 	default:
 		return false
 	}
+	if !l.watchers.unsettled {
+		return false
+	}
 	holders := l.book.Holders(p.Payee)
 	if holders == nil {
 		return false

@@ -15,11 +15,15 @@ import (
 // A quiet stream is told the cursor now and then, so that after a failover one page brings it up to date.
 const quietCursors = maxScan / 2
 
+// mostHolders is more than the connectors that one ledger has.
+const mostHolders = 4096
+
 type watchers struct {
 	all      []*caller
 	behind   []*caller // Those whose streams are not current, in turn.
 	operator *caller
-	drained  int // Whose backlog, among all, was last read.
+	of       map[*book.Holders][]*caller // What watchersOf has found, since a stream last began or ended.
+	drained  int                         // Whose backlog, among all, was last read.
 	paged    protocol.Instant
 	scans    flow.Limit // Of the escrows read for each.
 	// unsettled says that some stream may have a backlog, or need a mark. Otherwise a round need not visit them all.
@@ -30,7 +34,7 @@ type watchers struct {
 }
 
 func newWatchers() watchers {
-	return watchers{scans: flow.Limit{PerSecond: scansPerSecond, Burst: scanBurst}, firstNotices: flow.Limit{PerSecond: 1, Burst: 2}}
+	return watchers{of: map[*book.Holders][]*caller{}, scans: flow.Limit{PerSecond: scansPerSecond, Burst: scanBurst}, firstNotices: flow.Limit{PerSecond: 1, Burst: 2}}
 }
 
 // A stream is one Watch. It reads the book until it is current, and from then on
@@ -80,6 +84,7 @@ func (l *leader) watch(c *caller, m *protocol.Watch) {
 	}
 	w := &l.watchers
 	w.all, w.behind = append(w.all, c), append(w.behind, c)
+	clear(w.of)
 	if c.operator {
 		w.operator = c
 	}
@@ -94,7 +99,7 @@ func (l *leader) unwatch(c *caller) {
 	}
 	w, is := &l.watchers, func(other *caller) bool { return other == c }
 	c.stream, w.all, w.behind = nil, slices.DeleteFunc(w.all, is), slices.DeleteFunc(w.behind, is)
-	if w.operator == c {
+	if clear(w.of); w.operator == c {
 		w.operator = nil
 	}
 }
@@ -232,17 +237,26 @@ func (c *caller) vouchedFor(e *protocol.Escrow) bool {
 	return c.wallet && !c.waits && e.State == protocol.Executed && e.Terms.Mode == protocol.Universal && len(e.Route.Letters) == 1 && e.Route.Origin != c.name
 }
 
+// watchersOf returns the callers with streams that may read an account.
+func (l *leader) watchersOf(h *book.Holders) []*caller {
+	callers, known := l.watchers.of[h]
+	if !known && h != nil {
+		callers = append([]*caller{l.callers[h.Owner], l.callers[h.Watcher]}, l.waiting[h.Owner]...)
+		callers = slices.DeleteFunc(callers, func(c *caller) bool { return c == nil || c.stream == nil })
+		if len(l.watchers.of) >= mostHolders {
+			clear(l.watchers.of)
+		}
+		l.watchers.of[h] = callers
+	}
+	return callers
+}
+
 // audience yields the callers with streams that should see an escrow, and what each is to it.
 func (l *leader) audience(payer, payee *book.Holders) iter.Seq2[*caller, party] {
 	return func(yield func(*caller, party) bool) {
-		callers := append(make([]*caller, 0, 9), l.watchers.operator)
-		for _, h := range []*book.Holders{payer, payee} {
-			if h != nil {
-				callers = append(append(callers, l.callers[h.Owner], l.callers[h.Watcher]), l.waiting[h.Owner]...)
-			}
-		}
+		callers := append(append(append(make([]*caller, 0, 9), l.watchers.operator), l.watchersOf(payer)...), l.watchersOf(payee)...)
 		for i, c := range callers {
-			if c == nil || c.stream == nil || slices.Contains(callers[:i], c) {
+			if c == nil || slices.Contains(callers[:i], c) {
 				continue
 			}
 			if !yield(c, party{c.operator || payer.Include(c.key), c.operator || payee.Include(c.key)}) {

@@ -58,16 +58,31 @@ func (b *Book) Holders(name string) *Holders {
 	return nil
 }
 
+// holdersOf returns nil for no funds.
+func (b *Book) holdersOf(f *funds) *Holders {
+	if f == nil {
+		return nil
+	}
+	return b.holders[f.holders]
+}
+
+// funds returns nil if there is no such account. A name never comes to stand for other funds, except when a customer's are first used.
+func (b *Book) funds(name string) *funds {
+	n, ok := b.customer(name)
+	if !ok {
+		return b.named(name)
+	}
+	if page := b.pages[n/perPage]; page != nil && page[n%perPage].used {
+		return &page[n%perPage]
+	}
+	return &b.unused
+}
+
 // Balance returns zeros if there is no such account.
 func (b *Book) Balance(name string) protocol.Balance {
-	var f funds
-	if n, ok := b.customer(name); ok {
-		f.available = b.genesis.CustomerBalance
-		if page := b.pages[n/perPage]; page != nil && page[n%perPage].used {
-			f = page[n%perPage]
-		}
-	} else if a := b.named(name); a != nil {
-		f = *a
+	f := b.funds(name)
+	if f == nil {
+		return protocol.Balance{Account: name}
 	}
 	return protocol.Balance{Account: name, Available: f.available, Held: f.held, Standing: f.standing}
 }
@@ -144,7 +159,14 @@ func (b *Book) setFunds(f *funds, available, held protocol.Amount) {
 // adjust changes the balances of an account that exists. No sum can overflow,
 // because none is more than was issued.
 func (b *Book) adjust(name string, available, held protocol.Amount) {
-	f := b.use(name)
+	b.adjustFunds(name, nil, available, held)
+}
+
+// adjustFunds is adjust for a caller that may have had the account's funds at some time.
+func (b *Book) adjustFunds(name string, f *funds, available, held protocol.Amount) {
+	if f == nil || f == &b.unused {
+		f = b.use(name)
+	}
 	b.setFunds(f, f.available+available, f.held+held)
 	if f.available < 0 || f.held < 0 {
 		panic(fmt.Sprintf("book: account %s has %d available and %d held", name, f.available, f.held))

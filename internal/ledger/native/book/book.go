@@ -52,6 +52,7 @@ type Book struct {
 	pools           []protocol.Pool
 	freezes         freezes
 	pages           map[int]*[perPage]funds // The customers'.
+	unused          funds                   // Those of a customer who has none in a page. They never change.
 	charters        map[protocol.CommitteeID]*protocol.Charter
 	escrows         escrows
 	due             due
@@ -68,6 +69,7 @@ type Book struct {
 	reader       reader
 	settled      protocol.Escrow
 	certificates []protocol.Certificate
+	batch        []*Held
 }
 
 // New returns the book as of the store's last checkpoint, or else at genesis.
@@ -102,7 +104,7 @@ func (b *Book) openAccounts() error {
 	}
 	b.names, b.holders, b.holderPlaces = names.New(), []*Holders{b.customers}, map[Holders]uint32{}
 	b.issued = g.CustomerBalance * protocol.Amount(g.Customers)
-	b.available = b.issued
+	b.available, b.unused.available = b.issued, g.CustomerBalance
 	for _, a := range g.Accounts {
 		if !validAccount(a.Name) || b.Holders(a.Name) != nil {
 			return fmt.Errorf("account %q: the name must be unique, not %q, and made of letters, digits, - and _", a.Name, protocol.Mint)

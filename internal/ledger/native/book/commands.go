@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/internal/ledger/native/era"
 	"example.com/relay/internal/ledger/native/settled"
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -16,10 +17,12 @@ type Command struct {
 	Caller   protocol.PublicKey
 	Operator bool
 	// Verified is said of a claim's signature, which the leader cannot verify if it has yet to see the escrow.
-	// Of a Void or a Reinstate, it says that nothing beyond the horizon stands in the way.
+	// Of a Void or a Reinstate, it says that nothing beyond the horizon stands in the way. Of Verdicts, it says that their paths lead to one root.
 	Verified bool
 	Body     wire.Value
 	Term     uint64 // As in its Request.
+
+	batch *settled.Batch // If its entry has it as one.
 }
 
 func (b *Book) deposed(c *Command) bool {
@@ -113,7 +116,7 @@ func (b *Book) Apply(c *Command) Result {
 			return Result{Refusal: refusal}
 		}
 	case *protocol.Verdicts:
-		b.decide(m)
+		b.decide(m, c.batch)
 		return Result{}
 	}
 	return Result{Refusal: b.reconcile(c)}
@@ -184,11 +187,11 @@ func (b *Book) open(c *Command, m *protocol.Open) protocol.Refusal {
 func (b *Book) slot(c *Command, s protocol.Slot) (protocol.EscrowID, Result) {
 	id := s.On(b.ledger)
 	b.expectSlot(&id)
-	return id, b.checkSlot(c, &s, id)
+	return id, b.checkSlot(c, &s, id, b.Holders(s.Payer))
 }
 
-func (b *Book) checkSlot(c *Command, s *protocol.Slot, id protocol.EscrowID) Result {
-	switch payer := b.Holders(s.Payer); {
+func (b *Book) checkSlot(c *Command, s *protocol.Slot, id protocol.EscrowID, payer *Holders) Result {
+	switch {
 	case s.Payer == protocol.Mint && c.Operator:
 	case payer == nil && s.Payer != protocol.Mint:
 		return Result{Refusal: protocol.UnknownAccount}
@@ -257,44 +260,47 @@ func (b *Book) void(c *Command, m *protocol.Void) Result {
 }
 
 func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
-	b.expectFunds(m.Payer)
-	b.expectFunds(m.Payee)
 	id := m.On(b.ledger)
 	b.expectSlot(&id)
+	payer, payee := b.funds(m.Payer), b.funds(m.Payee)
+	warm.Value(payer)
+	warm.Value(payee)
 	payment := paymentOf(&m.Terms)
 	b.escrows.byPayment.expect((*protocol.Hash)(&payment))
-	slot, payer := b.checkSlot(c, &m.Slot, id), b.Balance(m.Payer)
-	atomic, charter := m.Terms.Mode == protocol.Atomic, b.charters[m.Terms.Committee]
-	hindered := hindrance(payer.Standing, b.Balance(m.Payee).Standing)
-	if m.Rider != nil && slot == (Result{}) && hindered == protocol.OK {
-		hindered = b.checkRider(m)
-	}
-	switch {
+	switch slot := b.checkSlot(c, &m.Slot, id, b.holdersOf(payer)); {
 	case slot.Escrow != nil:
 		return repeat(slot.Escrow, m)
 	case slot.Refusal != protocol.OK:
 		return slot
-	case b.Holders(m.Payee) == nil:
+	case payee == nil:
 		return Result{Refusal: protocol.UnknownAccount}
+	}
+	atomic, charter := m.Terms.Mode == protocol.Atomic, b.charters[m.Terms.Committee]
+	hindered := hindrance(payer.standing, payee.standing)
+	if m.Rider != nil && hindered == protocol.OK {
+		hindered = b.checkRider(m)
+	}
+	switch {
 	case hindered != protocol.OK:
 		return Result{Refusal: hindered}
 	case atomic && b.now > m.Terms.Deadline, !atomic && b.now >= m.Expiry:
 		return Result{Refusal: protocol.Expired}
-	case len(b.bars) > 0 && b.Barred(m.Terms.ID()):
+	case len(b.bars) > 0 && b.Barred(idOf(&m.Terms, payment)):
 		return Result{Refusal: protocol.Withdrawn}
 	case atomic && (charter == nil || charter.Until < m.Terms.Deadline):
 		return Result{Refusal: protocol.NoCharter}
-	case payer.Available < m.Total():
+	case payer.available < m.Total():
 		return Result{Refusal: protocol.InsufficientFunds}
-	case !b.escrows.fits(b.Holders(m.Payer).name, Size(m), m.Payer), !b.hasTimeFor(m):
+	case !b.escrows.fits(b.holdersOf(payer).name, Size(m), m.Payer), !b.hasTimeFor(m):
 		return Result{Refusal: protocol.OverLimit}
 	case atomic && b.hopsOf(c.Caller, payment) >= protocol.MaxHops:
 		return Result{Refusal: protocol.OverLimit} // One verdict settles them all at once.
 	}
-	b.take(m, m.Total())
+	b.take(m, payer, m.Total())
 	b.cursor++
-	h := &Held{Escrow: protocol.Escrow{ID: id, Prepare: *m, Cursor: b.cursor, PreparedAt: b.now}, payment: payment}
-	b.add(h)
+	h := b.escrows.fresh()
+	h.ID, h.Prepare, h.Cursor, h.PreparedAt, h.payment = id, *m, b.cursor, b.now, payment
+	b.addBetween(h, payer, payee)
 	b.announce(&h.Escrow, h, h.payer, h.payee)
 	return Result{}
 }
@@ -372,19 +378,49 @@ func (b *Book) hasSeatLeft(notary protocol.Member, until protocol.Instant) bool 
 }
 
 // decide settles every escrow that waits for one of the verdicts.
-func (b *Book) decide(m *protocol.Verdicts) {
+func (b *Book) decide(m *protocol.Verdicts, batch *settled.Batch) {
 	if b.certificates = b.certificates[:0]; b.OnChange != nil { // That may keep them.
 		b.certificates = make([]protocol.Certificate, 0, len(m.Leaves))
 		defer func() { b.certificates = nil }()
 	}
-	for p, h := range b.awaited(m, b.expectVerdicts) {
-		b.certificates = append(b.certificates, protocol.Certificate{Seal: m.Seal, Path: p.Path})
-		state := protocol.Refunded
-		if p.Execute {
-			state = protocol.Executed
+	if held := b.batched(m, batch); held != nil {
+		b.store.Begin(batch)
+		for i, h := range held {
+			b.decideOne(&m.Seal, &m.Leaves[i], h)
 		}
-		for ; h != nil; h = h.sibling {
-			b.settle(h, state, p.Acceptance, &b.certificates[len(b.certificates)-1])
+		return
+	}
+	b.reader.unfold()
+	for leaf, h := range b.awaited(m, b.expectVerdicts) {
+		b.decideOne(&m.Seal, leaf, h)
+	}
+}
+
+// batched returns the escrow of each of a batch's leaves, if the history can take the batch's tree as it is. Each must then make exactly one record.
+func (b *Book) batched(m *protocol.Verdicts, batch *settled.Batch) []*Held {
+	if batch == nil {
+		return nil
+	}
+	size := 0
+	b.batch = b.batch[:0]
+	for _, h := range b.awaited(m, b.expectVerdicts) {
+		if h.sibling == nil && h.Rider == nil {
+			b.batch, size = append(b.batch, h), size+h.size-LeastSize
 		}
+	}
+	if len(b.batch) != batch.Len || size > settled.MaxBatchBytes {
+		return nil
+	}
+	return b.batch
+}
+
+func (b *Book) decideOne(seal *protocol.Seal, leaf *protocol.Leaf, h *Held) {
+	b.certificates = append(b.certificates, protocol.Certificate{Seal: *seal, Path: leaf.Path})
+	state := protocol.Refunded
+	if leaf.Execute {
+		state = protocol.Executed
+	}
+	for ; h != nil; h = h.sibling {
+		b.settle(h, state, leaf.Acceptance, &b.certificates[len(b.certificates)-1])
 	}
 }

@@ -44,10 +44,13 @@ func (b *Book) Replay(index uint64, data []byte) *Entry {
 		return nil
 	}
 	b.Enter(e)
-	r.words, r.rest = e.Words, e.Commands
+	r.begin(e)
 	for c := r.next(); c != nil; c = r.next() {
+		if b.OnChange != nil {
+			r.unfold()
+		}
 		if b.Apply(c); b.OnChange != nil { // That may keep a verdict's proofs.
-			*r = reader{words: r.words, rest: r.rest, texts: r.texts}
+			r.proofs = proofs{}
 		}
 	}
 	if r.bad {
@@ -86,6 +89,7 @@ func (b *Book) Enter(e *Entry) {
 // Leave moves the head to an entry whose commands have been carried out.
 func (b *Book) Leave(index uint64, e *Entry, data []byte) {
 	b.reviewBreaks()
+	b.escrows.recycle()
 	now := b.now
 	if e.Era != nil {
 		now = max(now, e.Era.Began) // So that it falls in no earlier era's window.

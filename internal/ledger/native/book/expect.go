@@ -13,14 +13,6 @@ func (b *Book) expectSlot(id *protocol.EscrowID) {
 	b.store.Expect(id)
 }
 
-func (b *Book) expectFunds(name string) {
-	if n, ok := b.customer(name); ok {
-		if page := b.pages[n/perPage]; page != nil {
-			warm.Value(&page[n%perPage])
-		}
-	}
-}
-
 // ExpectAwaiting comes before Awaiting for each of a group of payments.
 // It returns the escrows that those will probably find, and nil for the others.
 func (b *Book) ExpectAwaiting(payments []protocol.PaymentID) (likely [warm.Group]*Held) {
@@ -53,23 +45,20 @@ func (b *Book) expectVerdicts(leaves []protocol.Leaf) {
 	for _, h := range likely {
 		warm.Value(h)
 	}
-	for i, h := range likely {
+	for _, h := range likely {
 		if h != nil {
 			b.escrows.byID.expect((*protocol.Hash)(&h.ID))
 			warm.Text(h.Payer)
 			warm.Text(h.Payee)
-			warm.Text(h.Route.Origin)
+			warm.Value(h.from)
+			warm.Value(h.to)
 			warm.Slice(h.Route.Letters)
 			warm.Slice(h.Route.Stub)
 			warm.Slice(h.Note)
-			warm.Slice(leaves[i].Path)
-			warm.Value(leaves[i].Acceptance)
 		}
 	}
 	for _, h := range likely {
 		if h != nil {
-			b.expectFunds(h.Payer)
-			b.expectFunds(h.Payee)
 			for _, letter := range h.Route.Letters {
 				warm.Slice(letter)
 			}

@@ -4,25 +4,39 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"example.com/relay/internal/ledger/native/multiproof"
+	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
-// This file is how an entry holds its commands. Each byte is sent to every follower and synced on every replica, and most of
-// what a round's commands hold is the same few keys, signatures and Merkle nodes. So an entry has a table of words, of 32 bytes
-// each, and its commands name those by number. A command is a byte for its kind and flags, its caller, its term, and then its body.
+// This file is how an entry holds its commands. Each byte is sent to every follower and synced on every replica, and much of what
+// a round's commands hold is the same few keys, names and signatures. So an entry has a table of words, of 32 bytes each, and its
+// commands name those by number. A command is a byte for its kind and flags, its caller, its term, and then its body.
 
 // The kinds that most commands are have forms of their own.
 const (
-	flatOther = iota
-	flatPrepare
-	flatClaim
-	flatVerdicts
-	flatKinds
+	flatOther     = 0x00
+	flatPrepareV4 = 0x01
+	flatClaim     = 0x02
+	flatVerdicts  = 0x03
+	flatPrepare   = 0x10 // This and the next are from format 4.3 on.
+	flatBatch     = 0x11
 
 	flatOperator = 1 << 2
 	flatVerified = 1 << 3
+)
+
+// A Prepare begins with these flags, of which the first five say that a field is not zero.
+const (
+	hasTime = 1 << iota
+	hasExpiry
+	hasParties
+	hasConsents
+	hasRider
+	isPrompt
 )
 
 type word = [wordSize]byte
@@ -33,13 +47,6 @@ const wordSize = 32
 type anyBody struct{ wire.Value }
 
 func (m *anyBody) Code(c *wire.Coder) { c.Fields(wire.Message(&m.Value)) }
-
-// withoutTerms is the rest of a Prepare.
-type withoutTerms protocol.Prepare
-
-func (m *withoutTerms) Code(c *wire.Coder) {
-	c.Fields(&m.Slot, &m.Payee, &m.Amount, &m.Expiry, &m.Route, &m.Note, &m.Sender)
-}
 
 func flag(on bool, bit byte) byte {
 	if on {
@@ -54,9 +61,19 @@ type Writer struct {
 	// places has the number of the last word that began with each 12 bits. If two collide, one is only written again.
 	places [1 << 12]uint32
 
-	prepare protocol.Prepare
-	trees   multiproof.Coder
-	paths   [][]protocol.Hash
+	// The next two have the last name and the last text of each hash, likewise.
+	names    [1 << 8]numberedName
+	texts    [1 << 8]struct{ from, to uint32 }
+	named    uint32
+	deadline protocol.Instant // Of the last Prepare.
+
+	trees multiproof.Coder
+	paths [][]protocol.Hash
+}
+
+type numberedName struct {
+	name   string
+	number uint32
 }
 
 // Add puts a command in the next entry.
@@ -67,21 +84,19 @@ func (w *Writer) Add(c *Command) {
 	w.uint(c.Term)
 	switch m := c.Body.(type) {
 	case *protocol.Prepare:
-		if m.Rider != nil {
-			w.value(&anyBody{m})
-			break
-		}
 		w.commands[at] |= flatPrepare
-		w.prepare = *m
-		w.prepare.Note, w.prepare.Route.Stub = w.tail(m.Note), w.tail(m.Route.Stub)
-		w.value((*withoutTerms)(&w.prepare))
-		w.terms(&m.Terms)
+		w.prepare(m)
 	case *protocol.Claim: // Only the leader needs the payment that it names.
 		w.commands[at] |= flatClaim
 		w.commands = append(append(w.commands, m.Escrow[:]...), m.Signature[:]...)
 	case *protocol.Verdicts:
-		w.commands[at] |= flatVerdicts
-		w.verdicts(m)
+		if w.seal(&m.Seal); c.Verified && len(m.Leaves) > 0 && BatchLen(m.Leaves) == len(m.Leaves) {
+			w.commands[at] |= flatBatch
+			c.batch = w.batch(m)
+		} else {
+			w.commands[at] |= flatVerdicts
+			w.leaves(m)
+		}
 	default:
 		w.value(&anyBody{m})
 	}
@@ -91,6 +106,9 @@ func (w *Writer) Add(c *Command) {
 func (w *Writer) Finish(e Entry) []byte {
 	e.Words, e.Commands = w.words, w.commands
 	w.entry, w.words, w.commands = wire.Append(w.entry[:0], &e), w.words[:0], w.commands[:0]
+	clear(w.names[:])
+	clear(w.texts[:])
+	w.named, w.deadline = 0, 0
 	return w.entry
 }
 
@@ -117,26 +135,72 @@ func (w *Writer) value(v wire.Value) {
 	binary.LittleEndian.PutUint32(w.commands[at:], uint32(len(w.commands)-at-4))
 }
 
-// tail writes the end of a note or a stub, and returns the rest. Both end with the signature of the receiver's grant.
-func (w *Writer) tail(text []byte) (head []byte) {
-	end := len(text) - len(protocol.Signature{})
-	if w.commands = append(w.commands, flag(end >= 0, 1)); end < 0 {
-		return text
+func (w *Writer) prepare(m *protocol.Prepare) {
+	t := &m.Terms
+	flags := flag(m.Time != 0, hasTime) | flag(m.Expiry != 0, hasExpiry) | flag(t.Parties != protocol.Hash{}, hasParties) |
+		flag(t.Consents != protocol.Hash{}, hasConsents) | flag(m.Rider != nil, hasRider) | flag(t.Prompt, isPrompt)
+	to := append(append(append(w.commands, flags, byte(t.Mode), byte(t.Receiver.Kind)), m.Key[:]...), t.Details[:]...)
+	to, w.deadline = binary.AppendVarint(to, int64(t.Deadline-w.deadline)), t.Deadline
+	for _, n := range [...]uint64{uint64(m.Attempt), uint64(m.Amount), m.Sender, uint64(len(m.Route.Letters))} {
+		to = binary.AppendUvarint(to, n)
 	}
-	w.signature((*protocol.Signature)(text[end:]))
-	return text[:end]
+	for _, letter := range m.Route.Letters {
+		to = append(binary.AppendUvarint(to, uint64(len(letter))), letter...)
+	}
+	if flags&hasTime != 0 {
+		to = binary.AppendVarint(to, int64(m.Time-t.Deadline))
+	}
+	if flags&hasExpiry != 0 {
+		to = binary.AppendVarint(to, int64(m.Expiry-t.Deadline))
+	}
+	if flags&hasParties != 0 {
+		to = append(to, t.Parties[:]...)
+	}
+	if flags&hasConsents != 0 {
+		to = append(to, t.Consents[:]...)
+	}
+	if flags&hasRider != 0 {
+		to = append(binary.AppendUvarint(to, uint64(m.Rider.Fee)), m.Rider.Returns[:]...)
+	}
+	w.commands = to
+	w.word((*word)(&t.Committee))
+	w.word(&t.Receiver.Value)
+	w.name(m.Payer)
+	w.name(m.Payee)
+	w.name(m.Route.Origin)
+	w.text(m.Route.Stub, true)
+	w.text(m.Note, !m.HasTrail())
 }
 
-func (w *Writer) terms(t *protocol.Terms) {
-	w.commands = append(w.commands, byte(t.Mode), byte(t.Receiver.Kind), flag(t.Prompt, 1))
-	w.uint(uint64(t.Deadline))
-	for _, v := range termsWords(t) {
-		w.word(v)
+// name writes twice the number of one that the entry has had, from 1, or else twice its length and one, and then the name.
+func (w *Writer) name(name string) {
+	last := &w.names[xxhash.Sum64String(name)%uint64(len(w.names))]
+	if last.number != 0 && last.name == name {
+		w.uint(2 * uint64(last.number))
+		return
 	}
+	w.named++
+	*last = numberedName{name, w.named}
+	w.commands = append(binary.AppendUvarint(w.commands, 2*uint64(len(name))+1), name...)
 }
 
-func termsWords(t *protocol.Terms) [5]*word {
-	return [...]*word{(*word)(&t.Committee), &t.Receiver.Value, (*word)(&t.Details), (*word)(&t.Parties), (*word)(&t.Consents)}
+// text writes a note or a stub, which may end as an earlier one does, with the receiver's grant. That is twice the length of its head, plus
+// one if it has such a tail, and then the head. A tail is its length, and where it ends among the commands.
+func (w *Writer) text(text []byte, mayShare bool) {
+	var last *struct{ from, to uint32 }
+	if mayShare && len(text) >= settled.LeastTail {
+		last = &w.texts[binary.LittleEndian.Uint32(text[len(text)-4:])*0x9e3779b1>>24]
+		if tail := settled.SharedTail(text, w.commands[last.from:last.to]); tail >= settled.LeastTail {
+			head := text[:len(text)-tail]
+			w.commands = append(binary.AppendUvarint(w.commands, 2*uint64(len(head))+1), head...)
+			w.uint(uint64(tail))
+			w.uint(uint64(last.to))
+			return
+		}
+	}
+	if w.commands = append(binary.AppendUvarint(w.commands, 2*uint64(len(text))), text...); last != nil {
+		last.from, last.to = uint32(len(w.commands)-len(text)), uint32(len(w.commands))
+	}
 }
 
 func (w *Writer) path(path []protocol.Hash) {
@@ -165,18 +229,52 @@ func (m *verdictLeaves) Leaf(i int) protocol.Hash {
 	return protocol.Verdict{Payment: m.Leaves[i].Payment, Execute: m.Leaves[i].Execute}.Leaf()
 }
 
-func (w *Writer) verdicts(m *protocol.Verdicts) {
-	w.word((*word)(&m.Seal.Committee))
-	w.word((*word)(&m.Seal.Epoch))
-	w.uint(m.Seal.Height)
-	w.commands = append(w.commands, flag(m.Seal.Fast, 1))
-	w.uint(uint64(len(m.Seal.Votes)))
-	for i := range m.Seal.Votes {
-		v := &m.Seal.Votes[i]
+func (w *Writer) seal(s *protocol.Seal) {
+	w.word((*word)(&s.Committee))
+	w.word((*word)(&s.Epoch))
+	w.uint(s.Height)
+	w.commands = append(w.commands, flag(s.Fast, 1))
+	w.uint(uint64(len(s.Votes)))
+	for i := range s.Votes {
+		v := &s.Votes[i]
 		w.uint(uint64(v.Member))
 		w.path(v.Path)
 		w.signature(&v.Signature)
 	}
+}
+
+// BatchLen counts the first of some leaves that can be logged as a batch: the executions, under one signature of
+// their receiver's, whose acceptances have the verdicts' own paths. Nearly all are, and a follower then need not work out their paths.
+func BatchLen(leaves []protocol.Leaf) (n int) {
+	for ; n < min(len(leaves), settled.MaxBatch); n++ {
+		a := leaves[n].Acceptance
+		if !leaves[n].Execute || a == nil || a.Signature != leaves[0].Acceptance.Signature || !samePaths(a.Path, leaves[n].Path) {
+			break
+		}
+	}
+	return n
+}
+
+func samePaths(a, b []protocol.Hash) bool {
+	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
+}
+
+// batch writes the signature, the payments, and after its length their tree.
+func (w *Writer) batch(m *protocol.Verdicts) *settled.Batch {
+	w.signature(&m.Leaves[0].Acceptance.Signature)
+	w.uint(uint64(len(m.Leaves)))
+	w.paths = w.paths[:0]
+	for i := range m.Leaves {
+		w.commands, w.paths = append(w.commands, m.Leaves[i].Payment[:]...), append(w.paths, m.Leaves[i].Path)
+	}
+	at := len(w.commands)
+	w.commands = w.trees.AppendProven(w.commands, w.paths)
+	tree := slices.Clone(w.commands[at:])
+	w.commands = append(binary.AppendUvarint(w.commands[:at], uint64(len(tree))), tree...)
+	return &settled.Batch{Len: len(m.Leaves), Tree: tree}
+}
+
+func (w *Writer) leaves(m *protocol.Verdicts) {
 	w.uint(uint64(len(m.Leaves)))
 	w.paths = w.paths[:0]
 	var before *protocol.Proof
@@ -195,177 +293,4 @@ func (w *Writer) verdicts(m *protocol.Verdicts) {
 		}
 	}
 	w.commands = w.trees.Append(w.commands, (*verdictLeaves)(m), w.paths)
-}
-
-// A reader reads an entry's commands in place. It uses the memory of each for the next,
-// but the note and the route of a Prepare last. Its letters are the entry's own bytes.
-type reader struct {
-	words, rest []byte
-	bad         bool
-
-	command  Command
-	prepare  protocol.Prepare
-	claim    protocol.Claim
-	verdicts protocol.Verdicts
-	hashes   []protocol.Hash
-	proofs   []protocol.Proof
-	trees    multiproof.Coder
-	paths    [][]protocol.Hash
-	flags    []byte // Of the leaves.
-	texts    []byte // Room for notes and stubs, which is never used again.
-}
-
-// next returns nil at the end, or if the entry is bad.
-func (r *reader) next() *Command {
-	if len(r.rest) == 0 || r.bad {
-		return nil
-	}
-	first, c := r.take(1)[0], &r.command
-	*c = Command{Operator: first&flatOperator != 0, Verified: first&flatVerified != 0}
-	r.word((*word)(&c.Caller))
-	c.Term = r.uint()
-	switch first % flatKinds {
-	case flatPrepare:
-		r.prepare, c.Body = protocol.Prepare{}, &r.prepare
-		var room [2]protocol.Signature
-		note, stub := r.tail(&room[0]), r.tail(&room[1])
-		r.require(wire.DecodeInPlace(r.value(), (*withoutTerms)(&r.prepare)) == nil)
-		r.prepare.Note, r.prepare.Route.Stub = r.join(r.prepare.Note, note), r.join(r.prepare.Route.Stub, stub)
-		r.terms(&r.prepare.Terms)
-	case flatClaim:
-		r.claim, c.Body = protocol.Claim{Escrow: protocol.EscrowID(r.take(wordSize)), Signature: protocol.Signature(r.take(2 * wordSize))}, &r.claim
-	case flatVerdicts:
-		c.Body = r.readVerdicts()
-	default:
-		var m anyBody
-		r.require(wire.Decode(r.value(), &m) == nil)
-		c.Body = m.Value
-	}
-	if r.bad {
-		return nil
-	}
-	return c
-}
-
-func (r *reader) require(ok bool) bool {
-	r.bad = r.bad || !ok
-	return ok
-}
-
-// take returns zeros if there are too few bytes.
-func (r *reader) take(n int) (taken []byte) {
-	if !r.require(n <= len(r.rest)) {
-		return make([]byte, min(n, 2*wordSize))
-	}
-	taken, r.rest = r.rest[:n:n], r.rest[n:]
-	return taken
-}
-
-func (r *reader) value() []byte { return r.take(int(binary.LittleEndian.Uint32(r.take(4)))) }
-
-func (r *reader) uint() uint64 {
-	n, size := binary.Uvarint(r.rest)
-	if r.require(size > 0) {
-		r.rest = r.rest[size:]
-	}
-	return n
-}
-
-// count reads the length of a list, whose items take a byte each at least.
-func (r *reader) count() int {
-	if n := r.uint(); r.require(n <= uint64(len(r.rest))) {
-		return int(n)
-	}
-	return 0
-}
-
-func (r *reader) word(v *word) {
-	if n := r.uint(); n != 0 && r.require(n <= uint64(len(r.words)/wordSize)) {
-		*v = word(r.words[(n-1)*wordSize:])
-	} else {
-		*v = word{}
-	}
-}
-
-func (r *reader) tail(room *protocol.Signature) []byte {
-	if r.take(1)[0] == 0 {
-		return nil
-	}
-	r.signature(room)
-	return room[:]
-}
-
-func (r *reader) join(head, tail []byte) []byte {
-	const room = 16 << 10
-	if tail == nil {
-		return head
-	}
-	if n := len(head) + len(tail); n > cap(r.texts) {
-		r.texts = make([]byte, 0, max(n, room))
-	}
-	text := append(append(r.texts, head...), tail...)
-	r.texts = text[len(text):]
-	return slices.Clip(text)
-}
-
-func (r *reader) terms(t *protocol.Terms) {
-	head := r.take(3)
-	t.Mode, t.Receiver.Kind, t.Prompt, t.Deadline = protocol.Mode(head[0]), protocol.KeyKind(head[1]), head[2] != 0, protocol.Instant(r.uint())
-	for _, v := range termsWords(t) {
-		r.word(v)
-	}
-}
-
-func (r *reader) path() []protocol.Hash {
-	path := multiproof.Carve(&r.hashes, r.count())
-	for i := range path {
-		r.word((*word)(&path[i]))
-	}
-	return path
-}
-
-func (r *reader) signature(s *protocol.Signature) {
-	r.word((*word)(s[:]))
-	r.word((*word)(s[wordSize:]))
-}
-
-func (r *reader) readVerdicts() *protocol.Verdicts {
-	m := &r.verdicts
-	r.hashes, r.proofs, m.Seal.Votes, m.Leaves = r.hashes[:0], r.proofs[:0], m.Seal.Votes[:0], m.Leaves[:0]
-	r.word((*word)(&m.Seal.Committee))
-	r.word((*word)(&m.Seal.Epoch))
-	m.Seal.Height, m.Seal.Fast = r.uint(), r.take(1)[0] != 0
-	for i := range r.count() {
-		m.Seal.Votes = append(m.Seal.Votes, protocol.Vote{Member: int(r.uint()), Path: r.path()})
-		r.signature(&m.Seal.Votes[i].Signature)
-	}
-	r.flags, r.paths = r.flags[:0], r.paths[:0]
-	var signature protocol.Signature
-	for range r.count() {
-		head := r.take(wordSize + 1)
-		flags := head[wordSize]
-		leaf := protocol.Leaf{Payment: protocol.PaymentID(head), Execute: flags&leafExecutes != 0}
-		if flags&leafAccepted != 0 {
-			var path []protocol.Hash
-			if flags&samePath == 0 {
-				path = r.path()
-			}
-			if flags&sameSignature == 0 {
-				r.signature(&signature)
-			}
-			leaf.Acceptance = &multiproof.Carve(&r.proofs, 1)[0]
-			*leaf.Acceptance = protocol.Proof{Path: path, Signature: signature}
-		}
-		m.Leaves, r.flags, r.paths = append(m.Leaves, leaf), append(r.flags, flags), append(r.paths, nil)
-	}
-	var ok bool
-	r.rest, ok = r.trees.Read(r.rest, (*verdictLeaves)(m), r.paths, &r.hashes)
-	r.require(ok)
-	for i, path := range r.paths {
-		leaf := &m.Leaves[i]
-		if leaf.Path = path; leaf.Acceptance != nil && r.flags[i]&samePath != 0 {
-			leaf.Acceptance.Path = path
-		}
-	}
-	return m
 }

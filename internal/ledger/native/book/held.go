@@ -16,7 +16,8 @@ type Held struct {
 	protocol.Escrow
 	payment      protocol.PaymentID // Zero in universal mode, until it is asked for.
 	payer, payee *Holders
-	sibling      *Held // The next that waits for the same verdict.
+	from, to     *funds // Theirs.
+	sibling      *Held  // The next that waits for the same verdict.
 	size         int
 	at           int    // In byCursor.
 	place        int    // In its queue's heap, from 1.
@@ -82,6 +83,8 @@ type escrows struct {
 	sifts     uint64
 	returning map[protocol.EscrowID]returning // By their originals.
 	payees    map[string]int                  // How many pay each account. It is nil, and not kept up, unless an account has lately been closed.
+	// Fresh memory costs more than all the rules, so a Held is used again from the entry after its release.
+	released, spare []*Held
 }
 
 // A cursorEntry outlasts its escrow for a while, which makes removal cheap.
@@ -92,8 +95,7 @@ type cursorEntry struct {
 
 func newEscrows() escrows {
 	return escrows{
-		byID:      newIndex(func(h *Held) *protocol.Hash { return (*protocol.Hash)(&h.ID) }),
-		byPayment: newIndex(func(h *Held) *protocol.Hash { return (*protocol.Hash)(&h.payment) }),
+		byID: newIndex(false), byPayment: newIndex(true),
 		returning: map[protocol.EscrowID]returning{},
 		expiries:  queue{mode: protocol.Universal}, deadlines: queue{mode: protocol.Atomic},
 	}
@@ -107,10 +109,43 @@ func paymentOf(terms *protocol.Terms) protocol.PaymentID {
 	return terms.ID()
 }
 
+// idOf returns the ID of some terms, given their paymentOf.
+func idOf(terms *protocol.Terms, payment protocol.PaymentID) protocol.PaymentID {
+	if terms.Mode == protocol.Atomic {
+		return payment
+	}
+	return terms.ID()
+}
+
+// mostSpare is more than a busy ledger's escrows vary by.
+const mostSpare = 2048
+
+// fresh returns one that is zero.
+func (s *escrows) fresh() *Held {
+	last := len(s.spare) - 1
+	if last < 0 {
+		return new(Held)
+	}
+	h := s.spare[last]
+	if s.spare = s.spare[:last]; last > 0 {
+		warm.Value(s.spare[last-1])
+	}
+	return h
+}
+
+func (s *escrows) recycle() {
+	for _, h := range s.released {
+		*h = Held{}
+	}
+	s.spare, s.released = append(s.spare, s.released...), s.released[:0]
+}
+
 // add puts an escrow among the held ones, and moves no money.
-func (b *Book) add(h *Held) {
+func (b *Book) add(h *Held) { b.addBetween(h, b.funds(h.Payer), b.funds(h.Payee)) }
+
+func (b *Book) addBetween(h *Held, payer, payee *funds) {
 	s := &b.escrows
-	h.payer, h.payee, h.size = b.Holders(h.Payer), b.Holders(h.Payee), Size(&h.Prepare)
+	h.from, h.to, h.payer, h.payee, h.size = payer, payee, b.holdersOf(payer), b.holdersOf(payee), Size(&h.Prepare)
 	if h.Cursor > b.unsaved.after {
 		b.unsaved.held += h.size
 	}
@@ -191,16 +226,20 @@ func (b *Book) release(h *Held) {
 	} else {
 		b.unsaved.held -= h.size
 	}
+	// A checkpoint's job may still be reading an older one.
+	if s := &b.escrows; h.Cursor > b.unsaved.after && len(s.spare)+len(s.released) < mostSpare {
+		s.released = append(s.released, h)
+	}
 }
 
 // settle ends a held escrow.
 func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof, certificate *protocol.Certificate) {
 	b.release(h)
 	if state == protocol.Executed {
-		b.adjust(h.Payer, 0, -h.Total())
-		b.adjust(h.Payee, h.Amount, 0)
+		b.adjustFunds(h.Payer, h.from, 0, -h.Total())
+		b.adjustFunds(h.Payee, h.to, h.Amount, 0)
 	} else {
-		b.adjust(h.Payer, h.Total(), -h.Total())
+		b.adjustFunds(h.Payer, h.from, h.Total(), -h.Total())
 	}
 	b.cursor++
 	e := &b.settled

@@ -1,7 +1,9 @@
 package book
 
 import (
-	"hash/maphash"
+	"encoding/binary"
+	"math/bits"
+	"math/rand/v2"
 
 	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
@@ -10,9 +12,9 @@ import (
 // An index finds held escrows by one of their IDs. A replica's caches are cold at each round, so what a search costs is the memory
 // that it reads. A map would have a second copy of each ID to read, and would never shrink after a surge. This is open addressing.
 type index struct {
-	key   func(*Held) *protocol.Hash
-	slots []slot // A power of two, at most half full.
-	len   int
+	ofPayments bool   // Otherwise it goes by the escrows' own IDs.
+	slots      []slot // A power of two, at most half full.
+	len        int
 }
 
 type slot struct {
@@ -20,15 +22,26 @@ type slot struct {
 	held *Held
 }
 
-// seed keeps members, who choose IDs, from making them collide. Nothing depends on the order of the slots.
-var seed = maphash.MakeSeed()
+// seeds keep members, who choose IDs, from making them collide. Nothing depends on the order of the slots.
+var seeds = [2]uint64{rand.Uint64(), rand.Uint64()}
 
-func hashOf(id *protocol.Hash) uint64 { return maphash.Bytes(seed, id[:]) }
+// hashOf needs only part of an ID, since that is a digest.
+func hashOf(id *protocol.Hash) uint64 {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(id[:])^seeds[0], binary.LittleEndian.Uint64(id[24:])^seeds[1])
+	return high ^ low
+}
 
 const leastSlots = 256
 
-func newIndex(key func(*Held) *protocol.Hash) index {
-	return index{key: key, slots: make([]slot, leastSlots)}
+func newIndex(ofPayments bool) index {
+	return index{ofPayments: ofPayments, slots: make([]slot, leastSlots)}
+}
+
+func (x *index) key(h *Held) *protocol.Hash {
+	if x.ofPayments {
+		return (*protocol.Hash)(&h.payment)
+	}
+	return (*protocol.Hash)(&h.ID)
 }
 
 func (x *index) wrap(place uint64) uint64 { return place & uint64(len(x.slots)-1) }

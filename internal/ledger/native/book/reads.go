@@ -159,5 +159,11 @@ func (b *Book) Totals() (issued, available, held protocol.Amount) {
 
 // HasRecord reports whether an escrow's payee has recorded its payment, for this escrow or for another.
 func (b *Book) HasRecord(e *protocol.Escrow) bool {
-	return b.Kept(e.Terms.ID().Record(e.Payee).On(b.ledger), false) != nil
+	var payment protocol.PaymentID
+	if h := b.Holding(e.ID); h != nil && &h.Escrow == e {
+		payment = h.Payment()
+	} else {
+		payment = e.Terms.ID()
+	}
+	return b.Kept(payment.Record(e.Payee).On(b.ledger), false) != nil
 }

@@ -197,7 +197,7 @@ func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protoc
 		return protocol.OverLimit
 	}
 	b.closeEarlierAttempts(m.Slot)
-	b.take(&m.Prepare, m.Total())
+	b.take(&m.Prepare, nil, m.Total())
 	b.hold(protocol.Escrow{ID: id, Prepare: m.Prepare, PreparedAt: b.window.Dates(&m.Terms)})
 	return protocol.OK
 }
@@ -258,7 +258,7 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 	if b.Balance(m.Payer).Available < m.Total() {
 		return protocol.InsufficientFunds
 	}
-	b.take(&m.Prepare, 0)
+	b.take(&m.Prepare, nil, 0)
 	b.adjust(m.Payee, m.Amount, 0)
 	b.cursor++
 	r := &store.Record{Escrow: protocol.Escrow{

@@ -44,12 +44,12 @@ func (b *Book) checkRider(m *protocol.Prepare) protocol.Refusal {
 }
 
 // take debits an escrow's payer with its amount and its fee, and holds them unless it executes at once.
-func (b *Book) take(m *protocol.Prepare, held protocol.Amount) {
+func (b *Book) take(m *protocol.Prepare, payer *funds, held protocol.Amount) {
 	if m.Added().Fee > 0 && b.Holders(protocol.Fees) == nil {
 		b.addAccount(protocol.Fees, Holders{Owner: b.Holders(m.Payer).Owner})
 		b.adjust(protocol.Fees, 0, 0)
 	}
-	b.adjust(m.Payer, -m.Total(), held)
+	b.adjustFunds(m.Payer, payer, -m.Total(), held)
 }
 
 // executeRider follows the record of an escrow that has executed.

@@ -48,6 +48,11 @@ func (c *Coder) Append(to []byte, leaves Leaves, paths [][]protocol.Hash) []byte
 	return c.data
 }
 
+// AppendProven is Append for paths that are known to lead from distinct leaves to one root. They then make one tree, so it hashes nothing.
+func (c *Coder) AppendProven(to []byte, paths [][]protocol.Hash) []byte {
+	return c.Append(to, nil, paths)
+}
+
 // sibling is the one on a leaf's path at some depth from the root, or nil if the leaf is itself at that depth.
 func (c *Coder) sibling(i, depth int) *protocol.Hash {
 	if path := c.paths[i]; depth < len(path) {
@@ -81,7 +86,8 @@ func (c *Coder) write(under []int, depth int, wanted bool) (hash protocol.Hash) 
 		return parent(c.write(under, depth+1, wanted), *first, wanted)
 	}
 	c.data = append(c.data, fork)
-	if c.write(under[:left], depth+1, true) != *second || c.write(under[left:], depth+1, true) != *first {
+	check := c.leaves != nil
+	if one, other := c.write(under[:left], depth+1, check), c.write(under[left:], depth+1, check); check && (one != *second || other != *first) {
 		c.bad = true
 	}
 	return parent(*first, *second, wanted)

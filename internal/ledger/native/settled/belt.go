@@ -20,6 +20,7 @@ type beside struct {
 type added struct {
 	after   uint64
 	payment protocol.PaymentID
+	batch   *Batch
 	protocol.Escrow
 }
 
@@ -32,7 +33,7 @@ func (s *Records) Hand(payment protocol.PaymentID, e *protocol.Escrow) {
 	}
 	if b.keys == nil {
 		b.keys, b.belt.Load = map[uint64]bool{}, 96
-		b.belt.Do = func(a *added) { s.encode(a.after, a.payment, &a.Escrow) }
+		b.belt.Do = func(a *added) { s.encode(a.after, a.payment, a.batch, &a.Escrow) }
 	}
 	if len(b.keys) == 0 {
 		for _, key := range s.open.Keys {
@@ -40,7 +41,7 @@ func (s *Records) Hand(payment protocol.PaymentID, e *protocol.Escrow) {
 		}
 	}
 	b.keys[segment.Key(e.ID[:])] = true
-	b.belt.Put(&added{s.advance(e), payment, *e})
+	b.belt.Put(&added{s.advance(e), payment, s.takeBatch(), *e})
 }
 
 // join must come before any use of the open block, or of the log's end.

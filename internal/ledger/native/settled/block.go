@@ -73,7 +73,7 @@ func flagsOf(e *protocol.Escrow) flags {
 	f, receipt := flags(e.State), e.State == protocol.Executed && len(e.Note) > 0 && !e.HasTrail()
 	f.set(inscription, e.IsInscription())
 	f.set(claimed, e.State == protocol.Executed && e.Terms.Mode == protocol.Universal)
-	f.set(hasTerms, e.Terms != protocol.Terms{} || e.Expiry != 0 || e.Sender != 0 || e.PreparedAt != e.SettledAt)
+	f.set(hasTerms, e.Terms.Mode != protocol.Plain || e.Terms != protocol.Terms{} || e.Expiry != 0 || e.Sender != 0 || e.PreparedAt != e.SettledAt)
 	f.set(accepted, e.Acceptance != nil)
 	f.set(sealed, e.Certificate != nil)
 	f.set(sealIsEvidence, e.Certificate != nil && !receipt)
@@ -179,22 +179,18 @@ func (b *block) keyOf(name span) uint64 {
 	return n.key
 }
 
-// eachKey yields the keys under which a record is found. It is called for each of a block's entries, in order.
-func (b *block) eachKey(id *protocol.EscrowID, e *entry, yield func(uint64)) {
-	if e == &b.entries[0] {
-		clear(b.named[:])
+// appendKeys adds those under which a record is found, given the keys of its parties' names.
+func (e *entry) appendKeys(to []uint64, id *protocol.EscrowID, payer, payee uint64) []uint64 {
+	if to = append(to, segment.Key(id[:])); e.flags.any(inscription) {
+		return to // A stranger can have a wallet write these in any account's name, and would bury its payments.
 	}
-	yield(segment.Key(id[:]))
-	if e.flags.any(inscription) {
-		return // A stranger can have a wallet write these in any account's name, and would bury its payments.
-	}
-	yield(b.keyOf(e.payer))
-	if len(b.name(e.payee)) > 0 {
-		yield(b.keyOf(e.payee))
+	if to = append(to, payer); e.payee.from < e.payee.to {
+		to = append(to, payee)
 	}
 	if e.flags.any(claimed) {
-		yield(^b.keyOf(e.payer)) // As selection.key has it.
+		to = append(to, ^payer) // As selection.key has it.
 	}
+	return to
 }
 
 // KeysOf returns what a segment.Log needs to index blocks of records.
@@ -213,15 +209,20 @@ func (b *block) index() error {
 		return err
 	}
 	b.Keys = b.Keys[:0]
+	clear(b.named[:])
 	for i := range b.entries {
 		e := &b.entries[i]
-		r := b.reader(place(e.body<<2 | inKept))
-		slot := r.slot(e)
-		if r.bad {
+		id, ok := b.idOf(e)
+		if !ok {
 			return ErrMalformed
 		}
-		id := slot.On(b.ledger)
-		b.eachKey(&id, e, func(key uint64) { b.Keys = append(b.Keys, key) })
+		b.Keys = e.appendKeys(b.Keys, &id, b.keyOf(e.payer), b.keyOf(e.payee))
 	}
 	return nil
+}
+
+func (b *block) idOf(e *entry) (_ protocol.EscrowID, ok bool) {
+	r := b.reader(place(e.body<<2 | inKept))
+	slot := r.slot(e)
+	return slot.On(b.ledger), !r.bad
 }

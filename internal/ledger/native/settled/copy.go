@@ -90,7 +90,7 @@ func (s *Records) PartAfter(cursor, expendable uint64) (_ Part, last uint64, ok 
 	rest := &builder{block: block{ledger: b.ledger}}
 	for r := range s.History("", cursor, false) {
 		r.Certificate = s.Certificate(r)
-		if rest.add(protocol.PaymentID{}, &r.Escrow); r.Cursor == b.Number {
+		if rest.add(protocol.PaymentID{}, nil, &r.Escrow); r.Cursor == b.Number {
 			done := rest.finish()
 			return Part{After: cursor, Kept: done.Data, Evidence: done.Extra}, b.Number, true
 		}

@@ -3,8 +3,11 @@ package settled
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"example.com/relay/internal/storage/segment"
 	"example.com/relay/protocol"
@@ -20,17 +23,40 @@ const (
 // A builder encodes records as they come. Its block can be read meanwhile.
 type builder struct {
 	block
-	literals  [1 << 12]place       // Where some string was written, by a hash of its end. A clash only loses a saving.
-	keys      [1 << 13 / 64]uint64 // A bit for each key.
-	listed    [1 << 9]uint16       // Where some key is among the block's, so that a busy account is mostly listed once.
+	// A clash in one of these tables only loses a saving.
+	literals [1 << 9]written      // By a hash of the end of each.
+	names    [1 << 8]name         // These outlast a block.
+	keys     [1 << 13 / 64]uint64 // A bit for each key.
+	listed   [1 << 9]uint16       // Where some key is among the block's, so that a busy account is mostly listed once.
+
 	seal      protocol.Seal        // The last,
 	sealAt    place                // and where that is.
-	signature protocol.Signature   // Of the last acceptance.
+	signature protocol.Signature   // Of the last acceptance that was in no batch.
 	payments  []protocol.PaymentID // Of each record that has a path.
 }
 
-func (b *builder) full(now protocol.Instant) bool {
-	return len(b.entries) > 0 && (len(b.entries) >= blockRecords || len(b.Data)+len(b.Extra) >= blockBytes || now.Sub(b.entries[0].at).Abs() >= blockSpan)
+// A written is a literal that later strings may refer to.
+type written struct {
+	at place
+	span
+	end uint32 // Its last bytes, which spare most strings a look at the rest.
+}
+
+type name struct {
+	text string
+	key  uint64 // Of its account.
+	at   place  // Zero unless this block has it.
+	span
+}
+
+// full reports whether the block must end before a record, which may begin a batch.
+func (b *builder) full(now protocol.Instant, batch *Batch) bool {
+	more := 1
+	if batch != nil {
+		more = batch.Len
+	}
+	return len(b.entries) > 0 && !b.inBatch(len(b.entries)) &&
+		(len(b.entries)+more > blockRecords || len(b.Data)+len(b.Extra) >= blockBytes || now.Sub(b.entries[0].at).Abs() >= blockSpan)
 }
 
 func (b *builder) finish() segment.Block {
@@ -40,38 +66,63 @@ func (b *builder) finish() segment.Block {
 	b.Block, b.entries, b.sealAt = segment.Block{Keys: b.Keys[:0], Data: b.Data[:0], Extra: b.Extra[:0]}, b.entries[:0], 0
 	clear(b.literals[:])
 	clear(b.keys[:])
+	for i := range b.names {
+		b.names[i].at = 0
+	}
 	return done
 }
 
 func (b *builder) mayHave(key uint64) bool {
-	return b.keys[key>>6%uint64(len(b.keys))]>>(key%64)&1 != 0
+	return b.keys[key>>6%uint64(len(b.keys))]>>(key%64)&1 != 0 && slices.Contains(b.Keys, key)
 }
 
-func (b *builder) add(payment protocol.PaymentID, e *protocol.Escrow) {
-	w, before, f := writer{b, &b.Data, inKept}, b.last(), flagsOf(e)
+func (b *builder) add(payment protocol.PaymentID, batch *Batch, e *protocol.Escrow) {
+	before, f, to := b.last(), flagsOf(e), b.Data
 	if len(b.entries) == 0 {
-		b.Data = append(binary.AppendUvarint(append(b.Data, version), uint64(len(b.ledger))), b.ledger...)
+		to = append(binary.AppendUvarint(append(to, version), uint64(len(b.ledger))), b.ledger...)
 	}
-	b.Data = append(b.Data, make([]byte, sizeBytes)...)
-	start := len(b.Data)
-	w.uint(e.Cursor - before.cursor)
-	w.int(int64(e.SettledAt - before.at))
-	w.uint(uint64(f))
-	b.Data = append(b.Data, tagOf(e.ID))
-	payer := w.name(e.Payer)
-	payee := w.name(e.Payee)
+	to = append(to, make([]byte, sizeBytes)...)
+	start := len(to)
+	to = binary.AppendVarint(binary.AppendUvarint(to, e.Cursor-before.cursor), int64(e.SettledAt-before.at))
+	b.Data = append(binary.AppendUvarint(to, uint64(f)), tagOf(e.ID))
+	payer, payerKey := b.name(e.Payer)
+	payee, payeeKey := b.name(e.Payee)
+	sameSeal := b.inBatch(len(b.entries))
 	b.entries = append(b.entries, entry{e.Cursor, e.SettledAt, payer, payee, uint32(len(b.Data)), f, tagOf(e.ID)})
-	w.body(e, f)
-	b.keepPath(payment, e)
+	b.body(e, f, sameSeal)
+	b.keepPath(payment, batch, e)
 	b.setSize(start)
 
 	b.Time = max(b.Time, e.SettledAt)
-	b.eachKey(&e.ID, &b.entries[len(b.entries)-1], func(key uint64) {
+	var room [4]uint64
+	for _, key := range b.entries[len(b.entries)-1].appendKeys(room[:0], &e.ID, payerKey, payeeKey) {
 		if at := &b.listed[key%uint64(len(b.listed))]; int(*at) >= len(b.Keys) || b.Keys[*at] != key {
 			*at, b.Keys = uint16(len(b.Keys)), append(b.Keys, key)
 		}
 		b.keys[key>>6%uint64(len(b.keys))] |= 1 << (key % 64)
-	})
+	}
+}
+
+var keyOfNoName = selection{}.key()
+
+// name writes a party's, and returns where its text is, and its key.
+func (b *builder) name(text string) (span, uint64) {
+	if text == "" {
+		b.Data = append(b.Data, literal)
+		return span{}, keyOfNoName
+	}
+	n := &b.names[xxhash.Sum64String(text)%uint64(len(b.names))]
+	if n.text != text {
+		*n = name{text: text, key: selection{account: text}.key()}
+	}
+	if n.at != 0 {
+		b.Data = binary.AppendUvarint(b.Data, uint64(n.at))
+	} else {
+		n.at = place(len(b.Data))<<2 | inKept
+		b.Data = append(binary.AppendUvarint(b.Data, uint64(len(text))<<2+literal), text...)
+		n.span = span{uint32(len(b.Data) - len(text)), uint32(len(b.Data))}
+	}
+	return n.span, n.key
 }
 
 // sizeBytes is the length of the number before each record.
@@ -90,30 +141,25 @@ type writer struct {
 	column place
 }
 
-func (w writer) body(e *protocol.Escrow, f flags) {
-	w.Data = append(w.Data, e.Key[:]...)
-	w.instant(e.Time, e.SettledAt)
-	w.uint(uint64(e.Attempt))
-	w.uint(uint64(e.Amount))
+// body writes the rest of a record. Its seal may be known to be the last.
+func (b *builder) body(e *protocol.Escrow, f flags, sameSeal bool) {
+	w := writer{b, &b.Data, inKept}
+	to := appendInstant(append(b.Data, e.Key[:]...), e.Time, e.SettledAt)
+	b.Data = binary.AppendUvarint(binary.AppendUvarint(to, uint64(e.Attempt)), uint64(e.Amount))
 	if t := &e.Terms; f.any(hasTerms) {
 		prompt := uint64(0)
 		if t.Prompt {
 			prompt = 1
 		}
 		w.uint(uint64(t.Receiver.Kind)<<3 | uint64(t.Mode)<<1 | prompt)
-		w.hash(protocol.Hash(t.Committee))
-		w.hash(t.Receiver.Value)
-		w.hash(t.Details)
-		w.hash(t.Parties)
-		w.hash(t.Consents)
-		w.instant(t.Deadline, e.SettledAt)
-		w.instant(e.Expiry, e.SettledAt)
-		w.instant(e.PreparedAt, e.SettledAt)
-		w.uint(e.Sender)
+		w.hash((*protocol.Hash)(&t.Committee))
+		w.hash((*protocol.Hash)(&t.Receiver.Value))
+		to = appendHash(appendHash(appendHash(b.Data, &t.Details), &t.Parties), &t.Consents)
+		to = appendInstant(appendInstant(appendInstant(to, t.Deadline, e.SettledAt), e.Expiry, e.SettledAt), e.PreparedAt, e.SettledAt)
+		b.Data = binary.AppendUvarint(to, e.Sender)
 	}
 	if f.any(hasRider) {
-		w.uint(uint64(e.Rider.Fee))
-		w.hash(protocol.Hash(e.Rider.Returns))
+		b.Data = appendHash(binary.AppendUvarint(b.Data, uint64(e.Rider.Fee)), (*protocol.Hash)(&e.Rider.Returns))
 	}
 	if f.any(accepted) {
 		w.shared(e.Acceptance.Signature[:])
@@ -123,37 +169,38 @@ func (w writer) body(e *protocol.Escrow, f flags) {
 	}
 	in := func(evidence flags) writer {
 		if f.any(evidence) {
-			return writer{w.builder, &w.Extra, inEvidence}
+			return writer{b, &b.Extra, inEvidence}
 		}
 		return w
 	}
 	route := in(routeIsEvidence)
 	route.shared([]byte(e.Route.Origin))
-	route.uint(uint64(len(e.Route.Letters)))
+	to = binary.AppendUvarint(*route.to, uint64(len(e.Route.Letters)))
 	for _, letter := range e.Route.Letters {
-		route.literal(letter)
+		to = appendLiteral(to, letter)
 	}
+	*route.to = to
 	if f.any(hasStub) {
 		end := max(len(e.Route.Stub)-len(protocol.Signature{}), 0) // Of the receiver's grant.
-		in(hasStub).literal(e.Route.Stub[:end])
+		b.Extra = appendLiteral(b.Extra, e.Route.Stub[:end])
 		in(hasStub).shared(e.Route.Stub[end:])
 	}
-	in(noteIsEvidence).shared(e.Note)
+	if f.any(noteIsEvidence) { // A trail is all ciphertext.
+		b.Extra = appendLiteral(b.Extra, e.Note)
+	} else {
+		w.shared(e.Note)
+	}
 	if f.any(sealed) {
-		in(sealIsEvidence).certificate(e.Certificate, f)
+		in(sealIsEvidence).certificate(e.Certificate, f, sameSeal)
 	}
 }
 
-func (w writer) certificate(c *protocol.Certificate, f flags) {
+func (w writer) certificate(c *protocol.Certificate, f flags, same bool) {
 	if !f.any(samePath) {
 		w.path(c.Path)
 	}
 	s, last := &c.Seal, &w.seal
-	sameVote := func(a, b protocol.Vote) bool {
-		return a.Signature == b.Signature && a.Member == b.Member && slices.Equal(a.Path, b.Path)
-	}
-	if w.reaches(w.sealAt) && slices.EqualFunc(s.Votes, last.Votes, sameVote) &&
-		s.Committee == last.Committee && s.Fast == last.Fast && s.Epoch == last.Epoch && s.Height == last.Height {
+	if w.reaches(w.sealAt) && (same || s.Equal(last)) {
 		w.uint(uint64(w.sealAt))
 		return
 	}
@@ -164,8 +211,8 @@ func (w writer) certificate(c *protocol.Certificate, f flags) {
 	if s.Fast {
 		fast = 1
 	}
-	w.hash(protocol.Hash(s.Committee))
-	w.hash(s.Epoch)
+	w.hash((*protocol.Hash)(&s.Committee))
+	w.hash(&s.Epoch)
 	w.uint(s.Height)
 	w.uint(uint64(len(s.Votes))<<1 | fast)
 	for i := range s.Votes {
@@ -179,10 +226,10 @@ func (w writer) certificate(c *protocol.Certificate, f flags) {
 
 func (w writer) uint(n uint64) { *w.to = binary.AppendUvarint(*w.to, n) }
 
-func (w writer) int(n int64) { *w.to = binary.AppendVarint(*w.to, n) }
-
-// instant writes a time as its difference from another. Zero, which is common, changes places with that other.
-func (w writer) instant(t, from protocol.Instant) { w.int(int64(swap(t, from) - from)) }
+// appendInstant adds a time as its difference from another. Zero, which is common, changes places with that other.
+func appendInstant(to []byte, t, from protocol.Instant) []byte {
+	return binary.AppendVarint(to, int64(swap(t, from)-from))
+}
 
 func swap(t, from protocol.Instant) protocol.Instant {
 	if t == 0 || t == from {
@@ -203,69 +250,72 @@ func (w writer) path(path []protocol.Hash) {
 	}
 }
 
-func (w writer) hash(h protocol.Hash) {
-	if h == (protocol.Hash{}) {
-		w.literal(nil)
+func (w writer) hash(h *protocol.Hash) {
+	if *h == (protocol.Hash{}) {
+		w.uint(literal)
 	} else {
 		w.shared(h[:])
 	}
 }
 
-func (w writer) name(name string) span {
-	r := w.reader(w.here())
-	if earlier, at := w.earlier([]byte(name)); at != nil && string(earlier) == name {
-		w.uint(uint64(*at))
-	} else {
-		w.remember([]byte(name), at)
+// appendHash is for one that no other record is likely to have.
+func appendHash(to []byte, h *protocol.Hash) []byte {
+	if *h == (protocol.Hash{}) {
+		return append(to, literal)
 	}
-	r.data = w.Data
-	return r.span()
+	return appendLiteral(to, h[:])
 }
 
-func (w writer) literal(data []byte) {
-	w.uint(uint64(len(data))<<2 + literal)
-	*w.to = append(*w.to, data...)
+func appendLiteral(to, data []byte) []byte {
+	return append(binary.AppendUvarint(to, uint64(len(data))<<2+literal), data...)
+}
+
+// LeastTail is the shortest ending that is worth sharing.
+const LeastTail = 16
+
+// SharedTail returns how many of their last bytes two strings have in common.
+func SharedTail(a, b []byte) (n int) {
+	for most := min(len(a), len(b)); n+8 <= most; n += 8 {
+		if differ := binary.LittleEndian.Uint64(a[len(a)-n-8:]) ^ binary.LittleEndian.Uint64(b[len(b)-n-8:]); differ != 0 {
+			return n + bits.LeadingZeros64(differ)/8
+		}
+	}
+	for n < min(len(a), len(b)) && a[len(a)-1-n] == b[len(b)-1-n] {
+		n++
+	}
+	return n
 }
 
 // shared writes a string, or refers to an earlier one that is the same or ends alike.
 func (w writer) shared(data []byte) {
-	const leastTail = 16
-	earlier, at := w.earlier(data)
-	if at != nil && bytes.Equal(earlier, data) {
-		w.uint(uint64(*at))
+	if len(data) < 8 { // A reference would save little.
+		*w.to = appendLiteral(*w.to, data)
 		return
 	}
-	tail := 0
-	for tail < min(len(data), len(earlier)) && data[len(data)-1-tail] == earlier[len(earlier)-1-tail] {
-		tail++
+	last := binary.LittleEndian.Uint64(data[len(data)-8:])
+	if len(data) < LeastTail { // Wallets' names all end alike.
+		last += binary.LittleEndian.Uint64(data)
 	}
-	if tail < leastTail || *at&3 != inKept {
-		w.remember(data, at)
-		return
+	hash := last * 0x9e3779b97f4a7c15
+	known, end := &w.literals[hash>>(64-9)], uint32(hash>>16)
+	if known.end == end && w.reaches(known.at) {
+		earlier := w.Data
+		if known.at&3 == inEvidence {
+			earlier = w.Extra
+		}
+		if earlier = earlier[known.from:known.to]; bytes.Equal(earlier, data) {
+			w.uint(uint64(known.at))
+			return
+		}
+		if tail := SharedTail(data, earlier); tail >= LeastTail && known.at&3 == inKept {
+			head := data[:len(data)-tail]
+			*w.to = append(binary.AppendUvarint(*w.to, uint64(len(head))<<2|withTail), head...)
+			w.uint(uint64(tail))
+			w.uint(uint64(known.to))
+			return
+		}
 	}
-	head, r := data[:len(data)-tail], w.reader(*at)
-	w.uint(uint64(len(head))<<2 | withTail)
-	*w.to = append(*w.to, head...)
-	w.uint(uint64(tail))
-	w.uint(uint64(r.span().to))
-}
-
-// earlier returns a string that may end as one does, and where its place is noted. That is nil if a reference would save nothing.
-func (w writer) earlier(data []byte) ([]byte, *place) {
-	if len(data) < 4 {
-		return nil, nil
-	}
-	at := &w.literals[binary.LittleEndian.Uint32(data[len(data)-4:])*0x9e3779b1>>20]
-	if !w.reaches(*at) {
-		return nil, at
-	}
-	r := w.reader(*at)
-	return r.take(r.uint() >> 2), at
-}
-
-func (w writer) remember(data []byte, at *place) {
-	if at != nil {
-		*at = w.here()
-	}
-	w.literal(data)
+	at := w.here()
+	*w.to = appendLiteral(*w.to, data)
+	*known = written{at, span{uint32(len(*w.to) - len(data)), uint32(len(*w.to))}, end}
 }

@@ -11,13 +11,24 @@ import (
 // The paths of a block's acceptances follow its records. A receiver signs a batch, whose payments settle one
 // after another, so most of their hashes can be computed from each other's terms.
 
-// maxGroup bounds the hashing that it takes to read one record.
-const maxGroup = 64
+// MaxBatch bounds the hashing that it takes to read one record, and MaxBatchBytes the notes and routes of a Batch.
+const (
+	MaxBatch      = 64
+	MaxBatchBytes = blockBytes
+)
+
+// A Batch is some executed escrows with one seal and one signature of their receiver's, whose certificates have their acceptances' paths.
+// Those paths are not read, and may be left out.
+type Batch struct {
+	Len  int
+	Tree []byte // The paths, as multiproof has them. It must never change.
+}
 
 // A group is some records in a row whose acceptances have one signature.
 type group struct {
 	first, end int
 	tree       []byte // Nil once its paths are in memory.
+	closed     bool   // It is a Batch.
 }
 
 type paths struct {
@@ -28,13 +39,19 @@ type paths struct {
 	first  int // Of the group that the coder has.
 }
 
-func (p *paths) reset() { p.groups, p.of, p.hashes = p.groups[:0], p.of[:0], p.hashes[:0] }
+func (p *paths) reset() {
+	clear(p.groups)
+	p.groups, p.of, p.hashes = p.groups[:0], p.of[:0], p.hashes[:0]
+}
 
 // keepPath takes that of the record that was last added.
-func (b *builder) keepPath(payment protocol.PaymentID, e *protocol.Escrow) {
+func (b *builder) keepPath(payment protocol.PaymentID, batch *Batch, e *protocol.Escrow) {
 	p, i := &b.paths, len(b.entries)-1
 	p.of, b.payments = append(p.of, nil), append(b.payments[:i], payment)
-	if e.Acceptance == nil {
+	if batch != nil {
+		p.groups = append(p.groups, group{i, i + batch.Len, batch.Tree, true})
+	}
+	if e.Acceptance == nil || b.inBatch(i) {
 		return
 	}
 	if len(e.Acceptance.Path) > 0 && payment == (protocol.PaymentID{}) {
@@ -42,10 +59,16 @@ func (b *builder) keepPath(payment protocol.PaymentID, e *protocol.Escrow) {
 	}
 	p.of[i] = multiproof.Carve(&p.hashes, len(e.Acceptance.Path))
 	copy(p.of[i], e.Acceptance.Path)
-	if n := len(p.groups) - 1; n < 0 || p.groups[n].end != i || i-p.groups[n].first == maxGroup || b.signature != e.Acceptance.Signature {
+	if n := len(p.groups) - 1; n < 0 || p.groups[n].end != i || p.groups[n].closed || i-p.groups[n].first == MaxBatch || b.signature != e.Acceptance.Signature {
 		p.groups, b.signature = append(p.groups, group{first: i}), e.Acceptance.Signature
 	}
 	p.groups[len(p.groups)-1].end = i + 1
+}
+
+// inBatch reports whether a record is in the last Batch, given that it is not before that.
+func (b *builder) inBatch(i int) bool {
+	groups := b.paths.groups
+	return len(groups) > 0 && groups[len(groups)-1].closed && i < groups[len(groups)-1].end
 }
 
 // writeGroups writes how many records each has, and then its tree after a length.
@@ -54,8 +77,11 @@ func (b *builder) writeGroups() {
 	for _, g := range p.groups {
 		b.Data = append(binary.AppendUvarint(b.Data, uint64(g.end-g.first)), make([]byte, sizeBytes)...)
 		start := len(b.Data)
-		p.first = g.first
-		b.Data = p.coder.Append(b.Data, b, p.of[g.first:g.end])
+		if p.first = g.first; g.tree != nil {
+			b.Data = append(b.Data, g.tree...)
+		} else {
+			b.Data = p.coder.Append(b.Data, b, p.of[g.first:g.end])
+		}
 		b.setSize(start)
 	}
 	p.reset()
@@ -84,7 +110,7 @@ func (b *block) findGroups(r *reader) {
 		if !b.entries[i].flags.any(accepted) {
 			i++
 		} else if n := r.uint(); r.require(0 < n && n <= uint64(len(b.entries)-i)) {
-			p.groups = append(p.groups, group{i, i + int(n), r.take(uint64(r.size()))})
+			p.groups = append(p.groups, group{first: i, end: i + int(n), tree: r.take(uint64(r.size()))})
 			i += int(n)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/relay/internal/ledger/native/multiproof"
 	"example.com/relay/protocol"
 )
 
@@ -22,6 +23,52 @@ func (m *model) addBatch(k, n int) {
 		m.Hand([]protocol.PaymentID{{}, e.Terms.ID()}[i%2], &e)
 		m.all = append(m.all, e)
 	}
+}
+
+// addFolded is addBatch as a follower does it, which has only the tree of the paths.
+func (m *model) addFolded(k, n int) {
+	full := newModel(m.t.(*testing.T), m.random.Uint64())
+	full.addBatch(k, n)
+	var paths [][]protocol.Hash
+	for _, e := range full.all {
+		paths = append(paths, e.Acceptance.Path)
+	}
+	m.Begin(&Batch{Len: k, Tree: new(multiproof.Coder).AppendProven(nil, paths)})
+	seal := protocol.Seal{Height: m.through, Votes: []protocol.Vote{{Member: k}}}
+	for i, e := range full.all {
+		e.Cursor, e.SettledAt, e.Slot, e.Certificate.Seal = m.through+1, m.latest, protocol.SlotOf("1", fmt.Sprint(m.through+1)), seal
+		if e.ID = e.On("L"); i%3 == 1 {
+			e.Note = []byte("a receipt's seal is kept")
+		}
+		m.all = append(m.all, e)
+		e.Acceptance, e.Certificate = &protocol.Proof{Signature: e.Acceptance.Signature}, &protocol.Certificate{Seal: seal}
+		m.Hand(e.Terms.ID(), &e)
+	}
+}
+
+func TestABatchNeedsNoPaths(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 12)
+	for i := range 30 {
+		n := 1 + m.random.IntN(100)
+		m.addFolded(1+m.random.IntN(min(n, MaxBatch)), n)
+		if m.add(m.random.IntN(3)); i%10 == 0 { // Reading unfolds the open block's trees.
+			m.compare()
+		}
+		if len(m.open.entries) > blockRecords {
+			t.Fatalf("a block has %d records", len(m.open.entries))
+		}
+	}
+	m.save(0)
+	m.restart()
+	m.compare()
+	behind := newModel(t, 12)
+	for i := range 40 {
+		behind.Add(&m.all[i])
+	}
+	behind.save(0)
+	behind.copyFrom(m, 1000)
+	behind.compare()
 }
 
 func TestABatchsPathsAreComputedFromItsRecords(t *testing.T) {

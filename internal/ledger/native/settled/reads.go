@@ -81,12 +81,11 @@ func (s *Records) Expect(id *protocol.EscrowID) { s.log.Expect(segment.Key(id[:]
 func (s *Records) Find(id protocol.EscrowID) (found *Record) {
 	search := func(b *block) bool {
 		for i := len(b.entries) - 1; i >= 0; i-- {
-			if b.entries[i].tag != tagOf(id) {
-				continue
-			}
-			if r := s.decode(b, i); r != nil && r.ID == id {
-				found = r
-				return false
+			if e := &b.entries[i]; e.tag == tagOf(id) {
+				if other, ok := b.idOf(e); other == id || !ok {
+					found = s.decode(b, i)
+					return false
+				}
 			}
 		}
 		return true

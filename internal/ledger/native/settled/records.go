@@ -58,6 +58,7 @@ type Records struct {
 	through uint64           // The last cursor that has happened here. An unfinished copy may have put more in the log.
 	latest  protocol.Instant // Of the last record that was added.
 	open    builder
+	batch   *Batch // That the next record begins.
 	beside  beside
 	cached  []*block // The latest first.
 	loaded  int
@@ -115,7 +116,15 @@ func (s *Records) Add(e *protocol.Escrow) { s.AddOf(protocol.PaymentID{}, e) }
 // AddOf is Add for a caller that has the ID of the escrow's terms. That must be right, or zero.
 func (s *Records) AddOf(payment protocol.PaymentID, e *protocol.Escrow) {
 	s.join()
-	s.encode(s.advance(e), payment, e)
+	s.encode(s.advance(e), payment, s.takeBatch(), e)
+}
+
+// Begin says that the next records are those of a batch, in the order of its leaves. None may be read until all are added.
+func (s *Records) Begin(batch *Batch) { s.batch = batch }
+
+func (s *Records) takeBatch() (batch *Batch) {
+	batch, s.batch = s.batch, nil
+	return batch
 }
 
 // advance returns the cursor of the record before.
@@ -131,14 +140,14 @@ func (s *Records) advance(e *protocol.Escrow) (after uint64) {
 }
 
 // encode may run beside the core.
-func (s *Records) encode(after uint64, payment protocol.PaymentID, e *protocol.Escrow) {
-	if s.open.full(e.SettledAt) {
+func (s *Records) encode(after uint64, payment protocol.PaymentID, batch *Batch, e *protocol.Escrow) {
+	if s.open.full(e.SettledAt, batch) {
 		s.log.Add(s.open.finish())
 	}
 	if len(s.open.entries) == 0 {
 		s.dropCopy(after)
 	}
-	s.open.add(payment, e)
+	s.open.add(payment, batch, e)
 }
 
 func (s *Records) endBlock() {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -275,14 +276,28 @@ func TestRetentionDeletesTheEvidenceAndNothingElse(t *testing.T) {
 	empty.compare()
 }
 
-// A change here is a change of what is on operators' disks. It needs a new version.
+// A change here is a change of what is on operators' disks. It needs a new version, unless the writer has only chosen otherwise what to share.
 func TestTheBytesOfABlock(t *testing.T) {
 	m := newModel(t, 1)
 	m.add(50)
 	m.addBatch(5, 9)
 	whole := m.open.finish()
-	if got := fmt.Sprintf("%.8x", sha256.Sum256(slices.Concat(whole.Data, whole.Extra))); got != "e6910b20ec3ab669" {
+	if got := fmt.Sprintf("%.8x", sha256.Sum256(slices.Concat(whole.Data, whole.Extra))); got != "0d47b1f749c93498" {
 		t.Errorf("their digest is %s", got)
+	}
+	var earlier block
+	var errs [2]error
+	earlier.Data, errs[0] = os.ReadFile("testdata/format-4.2.block")
+	earlier.Extra, errs[1] = os.ReadFile("testdata/format-4.2.extra")
+	m.must(errors.Join(errs[0], errs[1], earlier.parse()))
+	for i, want := range m.all {
+		var r Record
+		if m.must(earlier.decode(i, &r)); r.proof != 0 {
+			r.Certificate, errs[0] = earlier.certificate(i, r.proof)
+		}
+		if errs[0] != nil || !reflect.DeepEqual(r.Escrow, want) {
+			t.Fatalf("an earlier release's block has\n%+v, and not\n%+v (%v)", r.Escrow, want, errs[0])
+		}
 	}
 	if _, err := KeysOf()([]byte{version + 1}); !errors.Is(err, wire.ErrTooNew) || errors.Is(err, segment.ErrDamaged) {
 		t.Errorf("a later version gives %v", err)

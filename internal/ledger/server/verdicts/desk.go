@@ -1,6 +1,7 @@
 package verdicts
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -27,6 +28,7 @@ type Desk struct {
 
 	tally   *Tally
 	burdens map[uint64]int // By sender, of the verdicts that wait for the log.
+	taken   []*payment
 }
 
 // A burden is the work that a queued verdict will make.
@@ -138,31 +140,47 @@ func (d *Desk) Settled(h *book.Held) *Roll {
 // apart those of senders that have many waiting: one page holds everyone's, and dust may be slow to settle.
 func (d *Desk) take(bearer *config.Member, m *protocol.Verdicts) {
 	var bulk []protocol.Leaf
-	light, lightWork, bulkWork := m.Leaves[:0], 0, 0
+	var bulkPayments []*payment
+	light, lightPayments := m.Leaves[:0], d.taken[:0]
 	for _, leaf := range m.Leaves {
 		p := d.tally.awaited(leaf.Payment, m.Seal.Committee)
 		if p == nil {
 			continue
 		}
 		p.burden = burden{maphash.Comparable(seed, questions.SenderOf(d.directory, p.held)), p.held.Work()}
-		if d.burdens[p.sender] += p.size; d.burdens[p.sender] <= maxLightBurden {
-			light, lightWork = append(light, leaf), lightWork+p.size
+		waiting := d.burdens[p.sender] + p.size
+		if d.burdens[p.sender] = waiting; waiting <= maxLightBurden {
+			light, lightPayments = append(light, leaf), append(lightPayments, p)
 		} else {
-			bulk, bulkWork = append(bulk, leaf), bulkWork+p.size
+			bulk, bulkPayments = append(bulk, leaf), append(bulkPayments, p)
 		}
 	}
-	d.queue(intake.Command{Member: bearer.Name, Work: lightWork}, &m.Seal, light)
-	d.queue(intake.Command{Member: bearer.Name, Work: bulkWork, Bulk: true}, &m.Seal, bulk)
+	d.queue(intake.Command{Member: bearer.Name}, &m.Seal, light, lightPayments)
+	d.queue(intake.Command{Member: bearer.Name, Bulk: true}, &m.Seal, bulk, bulkPayments)
+	d.taken = lightPayments
 }
 
-func (d *Desk) queue(c intake.Command, seal *protocol.Seal, leaves []protocol.Leaf) {
-	if len(leaves) == 0 {
-		return
-	}
-	if c.Body = (&protocol.Verdicts{Seal: *seal, Leaves: leaves}); d.intake.Admit(new(c)) != protocol.OK {
-		for _, leaf := range leaves {
-			d.release(d.book.Awaiting(leaf.Payment).Progress.(*payment))
+// queue makes commands of some leaves, which are of some payments. The few that cannot be in a batch go last, so as to split none.
+func (d *Desk) queue(c intake.Command, seal *protocol.Seal, leaves []protocol.Leaf, payments []*payment) {
+	batchable := 0
+	for i := range leaves {
+		if book.BatchLen(leaves[i:i+1]) == 1 {
+			leaves[i], leaves[batchable], payments[i], payments[batchable] = leaves[batchable], leaves[i], payments[batchable], payments[i]
+			batchable++
 		}
+	}
+	for len(leaves) > 0 {
+		n := cmp.Or(book.BatchLen(leaves), len(leaves))
+		c.Body, c.Verified, c.Work = &protocol.Verdicts{Seal: *seal, Leaves: leaves[:n:n]}, true, 0
+		for _, p := range payments[:n] {
+			c.Work += p.size
+		}
+		if d.intake.Admit(new(c)) != protocol.OK {
+			for _, p := range payments[:n] {
+				d.release(p)
+			}
+		}
+		leaves, payments = leaves[n:], payments[n:]
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/internal/ledger/server/proofs"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/internal/notary/ballot"
 	"example.com/relay/protocol"
 )
@@ -39,7 +40,9 @@ type Tally struct {
 	made    map[origin]*protocol.Verdicts // In this Ready.
 	rolled  *ballot.Ballot                // The first of the last roll.
 	called  hearing                       // Of the last payment whose roll was taken.
-	timers  node.Timers[*payment]
+	timers  node.Timers[[]timed]          // Those that were first spoken of together share one.
+	fresh   []timed                       // They have yet to have it.
+	spare   []*payment
 	timeout flow.Timeout
 	vain    flow.Limit // Of questions.
 }
@@ -47,13 +50,33 @@ type Tally struct {
 // A payment is how far the verdict of a held one has come. It is kept in its first escrow's marks.
 type payment struct {
 	id      protocol.PaymentID
+	use     int        // How often its memory has been used before.
 	held    *book.Held // Nil once it has settled.
 	touched bool
 	charged string           // The ration that its last question came from, if any,
 	asked   protocol.Instant // and when.
 	hearing
 	burden
+	room usual
 }
+
+// A timed is a payment in a timer, which may outlast it.
+type timed struct {
+	*payment
+	during int // Its use.
+}
+
+func (p timed) matters() bool { return p.use == p.during && p.heard() }
+
+// usual is room for the lists of a hearing, if the committee has four members and one of them sends a leaf.
+type usual struct {
+	ballots [4]*ballot.Ballot
+	fast    [4]fastVote
+	leaves  [1]offer
+}
+
+// mostSpare bounds the payments that are kept to be used again.
+const mostSpare = 2048
 
 // A hearing is what the members have said of a payment. It is zero until they speak, and again once that is forgotten.
 type hearing struct {
@@ -78,12 +101,25 @@ func (t *Tally) awaited(id protocol.PaymentID, committee protocol.CommitteeID) *
 		return nil
 	}
 	if h.Progress == nil {
-		h.Progress = &payment{id: id, held: h}
+		h.Progress = t.newPayment(id, h)
 	}
 	if p := h.Progress.(*payment); !p.queued() {
 		return p
 	}
 	return nil
+}
+
+func (t *Tally) newPayment(id protocol.PaymentID, h *book.Held) *payment {
+	last := len(t.spare) - 1
+	if last < 0 {
+		return &payment{id: id, held: h}
+	}
+	p := t.spare[last]
+	if t.spare = t.spare[:last]; last > 0 {
+		warm.Value(t.spare[last-1])
+	}
+	*p = payment{id: id, held: h, use: p.use + 1}
+	return p
 }
 
 // lacksOnlyLeaf reports whether every member has voted for the payment's batch, to no
@@ -173,6 +209,7 @@ func (t *Tally) Votes(now protocol.Instant, from Voter, m *protocol.Votes) {
 	if !m.Valid() || m.Member != from.Place {
 		return
 	}
+	defer t.time(now)
 	b := ballot.New(m)
 	for _, id := range m.Payments {
 		if p := t.touch(now, id, m.Committee, from.Committee); p != nil {
@@ -187,6 +224,8 @@ func (t *Tally) Votes(now protocol.Instant, from Voter, m *protocol.Votes) {
 
 // Leaves takes a member's.
 func (t *Tally) Leaves(now protocol.Instant, from Voter, m *protocol.Leaves) {
+	defer t.time(now)
+	var acceptances []protocol.Proof
 	for i := range m.Leaves {
 		leaf := m.Leaves[i]
 		if len(leaf.Path) > protocol.MaxPath || leaf.Acceptance != nil && len(leaf.Acceptance.Path) > protocol.MaxAnswerPath {
@@ -196,7 +235,12 @@ func (t *Tally) Leaves(now protocol.Instant, from Voter, m *protocol.Leaves) {
 			p.drop(from.Place)
 			p.root = cmp.Or(p.root, m.Root)
 			if leaf.Execute && leaf.Acceptance == nil && m.Signature != nil && len(leaf.Path) <= protocol.MaxAnswerPath {
-				leaf.Acceptance = &protocol.Proof{Path: leaf.Path, Signature: *m.Signature}
+				// Whoever keeps one keeps all that share its memory, and only a leaf that is awaited may take any.
+				if len(acceptances) == cap(acceptances) {
+					acceptances = make([]protocol.Proof, 0, min(len(m.Leaves)-i, warm.Group))
+				}
+				acceptances = append(acceptances, protocol.Proof{Path: leaf.Path, Signature: *m.Signature})
+				leaf.Acceptance = &acceptances[len(acceptances)-1]
 			}
 			p.leaves = append(p.leaves, offer{leaf, m.Root, from.Place, false})
 		}
@@ -219,13 +263,24 @@ func (t *Tally) touch(now protocol.Instant, id protocol.PaymentID, under protoco
 		return nil
 	}
 	if !p.heard() {
-		p.hearing = hearing{committee: c, began: now, ballots: make([]*ballot.Ballot, len(c.Members)), fast: make([]fastVote, len(c.Members))}
-		t.timers.Add(now.Add(t.timeout.Value()), p)
+		p.hearing = hearing{committee: c, began: now, ballots: p.room.ballots[:], fast: p.room.fast[:], leaves: p.room.leaves[:0]}
+		if n := len(c.Members); n != len(p.ballots) {
+			p.ballots, p.fast = make([]*ballot.Ballot, n), make([]fastVote, n)
+		}
+		t.fresh = append(t.fresh, timed{p, p.use})
 	}
 	if !p.touched {
 		p.touched, t.touched = true, append(t.touched, p)
 	}
 	return p
+}
+
+// time sets the timer of the fresh payments.
+func (t *Tally) time(now protocol.Instant) {
+	if len(t.fresh) > 0 {
+		t.timers.Add(now.Add(t.timeout.Value()), slices.Clone(t.fresh))
+		t.fresh = t.fresh[:0]
+	}
 }
 
 // Settled forgets a payment, and returns who voted for its batch, if that is news.
@@ -237,7 +292,10 @@ func (t *Tally) Settled(h *book.Held) (roll *Roll) {
 	if p.heard() {
 		roll = t.roll(p, math.MaxInt64)
 	}
-	h.Progress, p.held, p.hearing = nil, nil, hearing{} // Its timer outlasts it.
+	h.Progress, p.held, p.hearing, p.room = nil, nil, hearing{}, usual{}
+	if !p.touched && len(t.spare) < mostSpare {
+		t.spare = append(t.spare, p)
+	}
 	return roll
 }
 
@@ -257,27 +315,34 @@ func (t *Tally) Ready(now protocol.Instant) (news News) {
 	}
 	clear(t.touched)
 	t.touched = t.touched[:0]
-	for p := range t.timers.Due(now) {
-		if !p.heard() {
-			continue
-		}
-		if p.wantsAsking() && t.vain.Allow(now, p.ration(), 1) {
-			p.unasked, p.charged, p.asked, news.Overdue = 0, p.ration(), now, append(news.Overdue, p.id)
-		}
-		p.decided = p.endorsements() > p.committee.F()
-		if now.Sub(p.began) >= rollTime {
-			if roll := t.roll(p, now); roll != nil {
-				news.Rolls = append(news.Rolls, roll)
+	for due := range t.timers.Due(now) {
+		for _, p := range due {
+			if p.matters() {
+				t.review(now, p.payment, &news)
 			}
 		}
-		if now.Sub(p.began) >= life && !p.wantsAsking() {
-			p.hearing = hearing{}
-		} else {
-			t.timers.Add(now.Add(t.timeout.Value()), p)
+	}
+	t.time(now)
+	news.Wake = t.timers.NextThat(func(due []timed) bool { return slices.ContainsFunc(due, timed.matters) })
+	return news
+}
+
+// review takes a payment whose timer has run out.
+func (t *Tally) review(now protocol.Instant, p *payment, news *News) {
+	if p.wantsAsking() && t.vain.Allow(now, p.ration(), 1) {
+		p.unasked, p.charged, p.asked, news.Overdue = 0, p.ration(), now, append(news.Overdue, p.id)
+	}
+	p.decided = p.endorsements() > p.committee.F()
+	if now.Sub(p.began) >= rollTime {
+		if roll := t.roll(p, now); roll != nil {
+			news.Rolls = append(news.Rolls, roll)
 		}
 	}
-	news.Wake = t.timers.NextThat((*payment).heard)
-	return news
+	if now.Sub(p.began) >= life && !p.wantsAsking() {
+		p.hearing, p.room = hearing{}, usual{}
+	} else {
+		t.fresh = append(t.fresh, timed{p, p.use})
+	}
 }
 
 // An origin is what the leaves in one Verdicts have in common.
