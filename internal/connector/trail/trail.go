@@ -3,8 +3,6 @@
 package trail
 
 import (
-	"encoding/binary"
-
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -24,15 +22,14 @@ type text struct {
 	ledger, payer string
 	amount        protocol.Amount
 	gap           protocol.Instant // From the outgoing expiry to the incoming one.
-	// The ID, which a slot's key can stand for if nothing follows. What follows is only for reports. It has no field,
-	// because a new version would keep a partner of the release before from reconciling our payouts.
-	escrow []byte
+	asked         protocol.Amount
+	escrow        []byte // Empty if that is the slot's key.
 }
 
-func init() { wire.Stored[text]("connector's trail", 1) }
+func init() { wire.Stored[text]("connector's trail", 2) }
 
 func (t *text) Code(c *wire.Coder) {
-	c.Fields(&t.ledger, &t.payer, &t.amount, &t.gap, &t.escrow)
+	c.Fields(&t.ledger, &t.payer, &t.amount, &t.gap, &t.asked, &t.escrow)
 }
 
 // A Sealer writes and reads one connector's notes. Each is the mark, and then a sealed text.
@@ -58,12 +55,9 @@ func keyOf(k protocol.PrivateKey) protocol.SealingKey {
 
 // Seal returns the note for an outgoing escrow, which has some ID and is of some payment. Its ledger can neither read the note nor move it to another.
 func (s *Sealer) Seal(t *Trail, payment protocol.PaymentID, id protocol.EscrowID, out *protocol.Prepare) []byte {
-	s.text = text{t.Ledger, t.Payer, t.Amount, t.Expiry - out.Expiry, s.text.escrow[:0]}
-	if protocol.Hash(t.Escrow) != out.Key || t.Asked != 0 {
+	s.text = text{t.Ledger, t.Payer, t.Amount, t.Expiry - out.Expiry, t.Asked, s.text.escrow[:0]}
+	if protocol.Hash(t.Escrow) != out.Key {
 		s.text.escrow = append(s.text.escrow, t.Escrow[:]...)
-	}
-	if t.Asked != 0 {
-		s.text.escrow = binary.AppendUvarint(s.text.escrow, uint64(t.Asked))
 	}
 	s.buf = wire.Append(s.buf[:0], &s.text)
 	note := append(make([]byte, 0, 1+protocol.TagSize+len(s.buf)), protocol.TrailMark)
@@ -77,10 +71,9 @@ func (s *Sealer) Open(out *protocol.Escrow) *Trail {
 	}
 	for _, k := range s.keys {
 		var x text
-		if plain, ok := k.Open(nil, out.Note[1:], protocol.Binding{Payment: out.Terms.ID(), Escrow: out.ID}); ok && wire.Decode(plain, &x) == nil {
-			t := &Trail{x.ledger, protocol.EscrowID(out.Key), x.payer, x.amount, out.Expiry + x.gap, 0}
-			asked, _ := binary.Uvarint(x.escrow[copy(t.Escrow[:], x.escrow):])
-			t.Asked = protocol.Amount(asked)
+		if plain, ok := k.Open(nil, out.Note[1:], protocol.Binding{Payment: out.Terms.ID(), Escrow: out.ID}); ok && (wire.Decode(plain, &x) == nil || x.readV4(plain)) {
+			t := &Trail{x.ledger, protocol.EscrowID(out.Key), x.payer, x.amount, out.Expiry + x.gap, x.asked}
+			copy(t.Escrow[:], x.escrow)
 			return t
 		}
 	}
