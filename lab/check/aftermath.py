@@ -238,14 +238,31 @@ def unpaid_ends_alike(r: Any) -> Breaches:
             yield "refunded, and then refused, though it dates from before the restore", (since, got, p)
 
 
+def story(r: Any, key: str) -> str:
+    """An order, the restores, and every slot and escrow that is taken for the order's. Times are in seconds from its deadline."""
+    order = r.orders[key]["versions"][0]
+
+    def at(time: int) -> str:
+        return f"{(time - micros(order['deadline'])) / SECOND:+.3f}"
+
+    own = {e["id"]: f"attempt {i}" for i, e in enumerate(r.attempts[key])}
+    lines = [f"{key}: {order['amount']} from {order['sender']} to {order['receiver']}, sent at {[at(c['sent']) for c in r.pays[key] + r.batched[key]]}"]
+    lines += [f"{x['ledgers']} " + ", ".join(f"{step} {at(x[step])}" for step in ("copied", "stopped", "started", "opened", "settled")) for x in r.restores]
+    for e in sorted({e["id"]: e for e in r.attempts[key] + r.locked_for(key)}.values(), key=lambda e: (e.get("payment", ""), e["prepared"])):
+        lines.append(f"{e.get('payment', '')[:8]} {e['terms']['mode']} {e['ledger']}:{e['payer']} to {e['payee']} {e['amount']}, "
+                     f"prepared {at(e['prepared'])}, {e['state']} {at(e['settled'])} {own.get(e['id'], '')}")
+    return "\n           ".join(lines)
+
+
 def paid_once(r: Any) -> Breaches:
-    """An order is known by its deadline. A second payout is allowed only at a connector's expense, which `breaks_match_accounts` judges."""
+    """An order is known by its deadline, which a wallet may have chosen for a session's payment too. So the sessions' accounts do not count.
+
+    A second payout is allowed only at a connector's expense, which `breaks_match_accounts` judges."""
     for key in r.orders:
         executed = [e for e in r.locked_for(key) if e["state"] == "executed"]
-        if sum(e["payer"] not in r.connectors for e in executed) > 1:
-            yield "the sender was charged twice", key
-        if sum(e["payee"] not in r.connectors for e in executed) > 1:
-            yield "the receiver was paid twice", key
+        for end, kind in dict(payer="the sender was charged twice", payee="the receiver was paid twice").items():
+            if sum(e[end] not in r.connectors and not aside(e[end]) for e in executed) > 1:
+                yield kind, story(r, key)
 
 
 def claimed_in_time(r: Any) -> Breaches:
@@ -411,7 +428,9 @@ def judge(record: Json) -> bool:
     theirs = {e["terms"]["deadline"] for e in whole.escrows if aside(e["payer"]) or aside(e["payee"])}
     theirs |= {micros(p["deadline"]) for p, _, _ in whole.views() if aside(p["sender"]) and "deadline" in p}
     transferors = {"suspense", *whole.connectors} if restored else set()  # `told_as_before` has judged those of connectors.
-    rest = unheard(without(record, lambda e: e["terms"]["deadline"] in theirs), lambda p: aside(p["sender"]) or aside(p["receiver"]) or p["sender"].split(":")[1] in transferors)
+    ordered = {e["payment"] for slots in whole.attempts.values() for e in slots if "payment" in e}  # An order may have a deadline of theirs.
+    rest = without(record, lambda e: e["terms"]["deadline"] in theirs and wire.payment_id(e["terms"]) not in ordered)
+    rest = unheard(rest, lambda p: aside(p["sender"]) or aside(p["receiver"]) or p["sender"].split(":")[1] in transferors)
     if restored:
         checks += OF_CUSTOMERS
         ordinary = Index(rest)
@@ -427,7 +446,7 @@ def judge(record: Json) -> bool:
         print(f"restores: {[(x['ledgers'], x['outage'], 'silent first' * x['silent']) for x in record['restores']]}; {len(keys)} orders touched; hops put back: {dict(roles)};",
               f"breaks: {dict(collections.Counter(b['kind'] for b in breaks(whole)))}")
 
-    for name in (check.__name__ for check in checks):
+    for name in sorted((check.__name__ for check in checks), key=lambda name: name not in dict(found.keys())):  # A log may be cut short, so breaches come first.
         mine = [f"\n         {n} x {kind}, such as {evidence}" for (check, kind), (n, evidence) in found.items() if check == name]
         print("BREACH" if mine else "ok    ", name + "".join(mine))
     print(f"sessions: {sum(bool(s['tries']) for s in whole.sessions)} of {len(whole.sessions)} whole, with {sum(len(s['tries']) for s in whole.sessions)} tries;",
