@@ -35,6 +35,7 @@ const Suspense = "suspense"
 // Reconcile asks a connector to check its hops against a restored ledger. The leader
 // sends it to every connector in the directory, again and again until that has finished.
 // After the connectors it asks every other ledger's wallet, which checks that its customers' payments have arrived.
+// While hops are in doubt it asks its own wallet too, which seeks their signatures.
 type Reconcile struct {
 	Era   EraID
 	Since Instant // Every hop of a payment that the ledger may have lost settled after this, or is held.
@@ -190,6 +191,7 @@ type Signed struct {
 func (m *Signed) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments), &m.Spare) }
 
 // WantSpare asks a receiver's wallet to send a payment's Signed again, if it has sent one.
+// If it has read its disk and has none, the Signed is spare, and has only the payment's ID.
 type WantSpare struct{ Payment PaymentID }
 
 func (m *WantSpare) Code(c *wire.Coder) { c.Fields(&m.Payment) }
@@ -339,7 +341,7 @@ type Breaks struct {
 	Breaks      []Break
 	More        bool
 	Unchecked   []string // The wallets that may yet list an Undelivered break.
-	Away        []string // Those of Unfinished without which the ledger opened, and that have still not reported.
+	Away        []string // Those of Unfinished without which the ledger opened, and that have still not reported. The ledger's own wallet counts as one.
 	Waived      []string // Those of Unfinished for which the operator no longer waits, whether or not they have reported.
 }
 

@@ -86,7 +86,9 @@ func (b *Book) holdKey(c *Command, m *protocol.Reinstate, listed *restore.Item) 
 	}
 	item := restore.Item{Owner: c.Caller, Waiting: new(*m), Break: *b.recordOf(&protocol.Escrow{ID: id, Prepare: m.Prepare})}
 	item.By = m.By
-	b.breaks.Put(item)
+	if b.breaks.Put(item); listed == nil || !listed.HoldsKey() {
+		b.window.AskAgain(m.By)
+	}
 }
 
 // refundLost closes such a break, and fills its slot with a refund. That ends the order, and a proof can still be paid over it.

@@ -152,13 +152,15 @@ func (b *Book) opens(c *Command, s *protocol.Slot, id protocol.EscrowID) protoco
 // follows is the same for a later slot.
 func (b *Book) follows(c *Command, s protocol.Slot) protocol.Refusal {
 	s.Attempt--
+	_, void := c.Body.(*protocol.Void)
 	switch e := b.Escrow(s.On(b.ledger), false); {
+	case e != nil && !void && b.paidBefore(s):
+		return protocol.AttemptOutOfOrder
 	case e != nil:
 		return unless(e.State == protocol.Refunded || e.State == protocol.Voided, protocol.AttemptOutOfOrder)
 	case !b.forgot(s):
 		return protocol.AttemptOutOfOrder
 	}
-	_, void := c.Body.(*protocol.Void)
 	return unless(void && c.Verified, protocol.TooOld)
 }
 

@@ -333,6 +333,17 @@ func (b *Book) soleAttempt(s protocol.Slot) protocol.Refusal {
 	return protocol.OK
 }
 
+// paidBefore reports whether an attempt before a slot has been put back over its refund, which the slots between them do not show.
+func (b *Book) paidBefore(s protocol.Slot) bool {
+	for s.Attempt > 0 && b.byProof() && b.window.Restored() {
+		s.Attempt--
+		if e := b.Escrow(s.On(b.ledger), false); e != nil && e.State == protocol.Executed {
+			return true
+		}
+	}
+	return false
+}
+
 // closeEarlierAttempts does again what must have been done before a slot was first filled.
 func (b *Book) closeEarlierAttempts(s protocol.Slot) {
 	for attempt := range s.Attempt {

@@ -195,6 +195,22 @@ func TestAKeyThatHasPaidAgainIsNotChargedTwice(t *testing.T) {
 	r.has("69 61 970 0")
 }
 
+// The wallet's third attempt is on its way when the first is paid over its refund.
+func TestNoAttemptFollowsOneThatWasPutBack(t *testing.T) {
+	r, first, second, third := newRuin(t), lostHop("rent", 0, 30), lostHop("rent", 1, 30), lostHop("rent", 2, 30)
+	r.want(protocol.OK, walletKey, &first.Prepare)
+	r.restore()
+	r.open()
+	r.want(protocol.OK, connectorKey, &protocol.HandBack{Escrow: first.On("L")})
+	r.want(protocol.OK, walletKey, &second.Prepare)
+	r.want(protocol.OK, connectorKey, &protocol.HandBack{Escrow: second.On("L")})
+	r.want(protocol.Expired, walletKey, first)
+	r.want(protocol.OK, operatorKey, &protocol.Settle{Break: claimFor(first).ID()})
+	r.want(protocol.AttemptOutOfOrder, walletKey, &third.Prepare)
+	r.want(protocol.OK, walletKey, &protocol.Void{Slot: third.Slot})
+	r.has("70 30 1000 0")
+}
+
 func TestAPayerCannotMendABreakWithATrifle(t *testing.T) {
 	for _, claimsFirst := range []bool{false, true} {
 		r, claim := newRuin(t), claimFor(lostHop("rent", 0, 30))

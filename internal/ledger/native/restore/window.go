@@ -40,11 +40,11 @@ func (w *Window) Code(c *wire.Coder) {
 	c.Fields(&w.Era, &w.Since, &w.Kept, &w.Began, &w.Floor, &w.Frozen, &w.Opened, &w.Lapsed, &w.Finished, &w.Recalls, &w.Alarms, wire.List(&w.Connectors), &w.First)
 }
 
-// Progress is one connector's, or another ledger's wallet's.
+// Progress is one connector's or wallet's.
 type Progress struct {
 	Name     string
 	Excused  bool   // It has reported or is waived, so it does not keep the ledger shut.
-	Due      uint64 // The cursor of the latest reinstated escrow that pays it.
+	Due      uint64 // The cursor of the latest reinstated escrow that pays it. For the ledger's own wallet it is a count.
 	Finished bool
 	Round    uint64 // In which it finished.
 	Heard    bool   // It has reported, if only provisionally.
@@ -147,7 +147,7 @@ func (w *Window) MayHideKeys(connector string) bool {
 	return p.Excused && !p.Heard && !w.progress(UnknownKeys).Excused
 }
 
-// Ask returns what to send a connector, or nil if it has finished. One that the ledger hears of late is asked too.
+// Ask returns what to send a connector or the ledger's own wallet, or nil if it has finished. One that the ledger hears of late is asked too.
 func (w *Window) Ask(connector string) *protocol.Reconcile {
 	p := w.progress(connector)
 	round := p.Due + w.Alarms
@@ -199,7 +199,7 @@ func (w *Window) Release(m *protocol.Waive) {
 // Waived reports whether the operator has given up waiting for a connector.
 func (w *Window) Waived(connector string) bool { return w.progress(waiverOf(connector)).Excused }
 
-// MayProve reports whether a connector may yet bring the proof of an escrow in doubt, and is still waited for.
+// MayProve reports whether such a member may yet bring the proof of an escrow in doubt, and is still waited for.
 func (w *Window) MayProve(connector string) bool {
 	return w.Ask(connector) != nil && !w.Waived(connector)
 }
@@ -218,6 +218,9 @@ func (w *Window) Recall(connector string, cursor uint64) {
 		w.Recalls++
 	}
 }
+
+// AskAgain has the ledger's own wallet look again, since another of its customers' hops is in doubt.
+func (w *Window) AskAgain(wallet string) { w.change(wallet).Due++ }
 
 // RecallAll is for a connector that is unpaid, and need not know who owes it.
 func (w *Window) RecallAll() {
