@@ -140,7 +140,7 @@ func (o *operator) sayProgress(b *protocol.Breaks) {
 		o.say("Find the unpaid and untraced breaks in your own records, and stop their repeats. Then run: relay ledger waive %s --unknown-keys", o.ledger.ID)
 		o.say("If it pools a bank's accounts, and the backup is from before the upgrade, first do the same for the core's postings of the lost time.")
 	case len(b.Unfinished) > 0:
-		o.say("It takes new payments. These connectors may still put back a hop or list a break: %s.", strings.Join(b.Unfinished, ", "))
+		o.say("It takes new payments. These members may still put back a hop or list a break: %s.", strings.Join(b.Unfinished, ", "))
 	default:
 		o.say("It takes new payments, and every connector has finished.")
 	}
@@ -198,7 +198,8 @@ func waiveCommand() *cobra.Command {
 that it carried is not found. So the ledger takes only orders whose keys are UUIDv7s
 from over 5 minutes after the restore, and others get "unavailable". With --unknown-keys
 it takes any: a repeat of a lost order then pays again, at the suspense account's cost.
-A waived connector no longer keeps the escrows in doubt from being dismissed.
+A waived connector no longer keeps the escrows in doubt from being dismissed. Nor does
+the ledger's own wallet, once waived, while it seeks their signatures.
 
 --old-keys needs no restore. It is for an upgraded ledger whose status has "old_keys", since
 the archive's first volumes are gone for good. A key that an earlier release lost may then pay again.`,
@@ -216,7 +217,7 @@ the archive's first volumes are gone for good. A key that an earlier release los
 			return refusal(protocol.NotFound, "%s has never been restored", o.ledger.ID)
 		}
 		for _, name := range connectors {
-			if !o.config.Network.Is(name, config.Connector) && !slices.Contains(b.Awaited, name) {
+			if !o.config.Network.Is(name, config.Connector) && !slices.Contains(b.Awaited, name) && name != o.ledger.Wallet {
 				return refusal(protocol.NotFound, "the directory has no connector %q", name)
 			}
 		}
@@ -355,9 +356,9 @@ func (o *operator) whyTooEarly(b *protocol.Breaks) string {
 	}
 	waiting := slices.DeleteFunc(slices.Clone(b.Unfinished), func(name string) bool { return slices.Contains(b.Waived, name) })
 	if len(waiting) == 0 {
-		return "a connector has been asked to look again, and may still prove it: try again"
+		return "a member has been asked to look again, and may still prove it: try again"
 	}
-	return fmt.Sprintf("a proof may still come. Wait until every connector has finished, or run: relay ledger waive %s %s", o.ledger.ID, strings.Join(waiting, " "))
+	return fmt.Sprintf("a proof may still come. Wait until these have finished, or run: relay ledger waive %s %s", o.ledger.ID, strings.Join(waiting, " "))
 }
 
 func (o *operator) whyUnsettled(b *protocol.Breaks, x *protocol.Break, r protocol.Refusal) string {

@@ -62,10 +62,24 @@ func (r *Replica) awaitsOperator() bool {
 		})
 }
 
-// dismissesEarly reports whether a command would refund an escrow in doubt while a connector may still prove it.
+// dismissesEarly reports whether a command would refund an escrow in doubt while a connector or the wallet may still prove it.
 func (l *leader) dismissesEarly(command wire.Value) bool {
 	m, settles := command.(*protocol.Settle)
-	return settles && l.book.EndsDoubt(m.Break) && slices.ContainsFunc(l.connectors(), l.book.Window().MayProve)
+	return settles && l.book.EndsDoubt(m.Break) &&
+		(slices.ContainsFunc(l.connectors(), l.book.Window().MayProve) || l.walletSearches() && l.book.Window().MayProve(l.ledger.Wallet))
+}
+
+// walletSearches reports whether our own wallet has yet to say that it has sought the signatures of its customers' hops in doubt.
+func (r *Replica) walletSearches() bool {
+	if w := r.book.Window(); r.ledger.Wallet == "" || w.Shut() || w.Ask(r.ledger.Wallet) == nil {
+		return false
+	}
+	for b := range r.book.InDoubt() {
+		if !r.directory.Is(b.Payer, config.Connector) {
+			return true
+		}
+	}
+	return r.book.Breaks().HoldsKeys()
 }
 
 func (l *leader) tickReconciling() {
@@ -100,6 +114,9 @@ func (l *leader) tickReconciling() {
 		for _, name := range l.unchecked() {
 			l.out.Send(name, w.AskWallet(name))
 		}
+		if l.walletSearches() {
+			l.out.Send(l.ledger.Wallet, w.Ask(l.ledger.Wallet))
+		}
 	}
 }
 
@@ -116,7 +133,7 @@ func (c *caller) authorize(command wire.Value) protocol.Refusal {
 			allowed = c.origin || c.connector
 		}
 	case *protocol.Reconciled:
-		allowed, m.Connector = c.connector || c.origin, c.name
+		allowed, m.Connector = c.connector || c.origin || c.wallet, c.name
 	case *protocol.Waive, *protocol.Settle, *protocol.Prove:
 		allowed = c.operator
 	case *protocol.Administer:
@@ -156,6 +173,9 @@ func (l *leader) hops(m *protocol.ReadHops, in source, work *int) *protocol.Hops
 	switch {
 	case m.Escrow != nil:
 		add(in.one(l.book.Kept(*m.Escrow, true)))
+		if lost := l.book.Breaks().HeldKey(*m.Escrow); len(page.Hops) == 0 && lost != nil && lost.Payer == m.Account && !lost.Unvouched {
+			add(&protocol.Escrow{ID: *m.Escrow, Prepare: lost.Prepare, State: protocol.Prepared, PreparedAt: l.book.Window().Dates(&lost.Terms)})
+		}
 	case m.Held:
 		for e := range l.book.Held(m.From) {
 			if full() {
@@ -224,6 +244,12 @@ func (r *Replica) progress() *protocol.Breaks {
 			if w.Waived(name) {
 				answer.Waived = append(answer.Waived, name)
 			}
+		}
+	}
+	if wallet := r.ledger.Wallet; r.walletSearches() {
+		answer.Unfinished, answer.Away = append(answer.Unfinished, wallet), append(answer.Away, wallet)
+		if w.Waived(wallet) {
+			answer.Waived = append(answer.Waived, wallet)
 		}
 	}
 	return answer

@@ -8,6 +8,9 @@ func (w *Wallet) signed(receiver string, m *protocol.Signed) {
 	for i := range payments {
 		w.replays.Recalled(w.config.Network, receiver, &payments[i])
 	}
+	if len(payments) == 1 && payments[0].Signature == (protocol.Signature{}) {
+		return // It has none of the one that we asked for.
+	}
 	if m.Spare {
 		w.sender.KeepSpares(receiver, payments)
 	} else {
@@ -20,5 +23,14 @@ func (w *Wallet) claimFor(receiver string, payments []protocol.PaymentSignature)
 	for i := range payments {
 		first, hops := w.sender.Unclaimed(receiver, payments[i].Payment)
 		w.replays.Signed(w.config.Network, receiver, &first, hops, &payments[i])
+	}
+}
+
+// asked takes a restored ledger's question.
+func (w *Wallet) asked(ledger string, m *protocol.Reconcile) {
+	if ledger == w.home.Ledger.ID {
+		w.replays.Asked(m)
+	} else {
+		w.arrivals.Asked(ledger, m)
 	}
 }

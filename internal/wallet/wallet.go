@@ -142,7 +142,7 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		w.market.WatchedAtHome(from)
 	case *protocol.Reconcile:
 		if w.rebuilt && w.config.Network.Is(from, config.Replica) {
-			w.arrivals.Asked(w.config.Network.Member(from).Ledger, m)
+			w.asked(w.config.Network.Member(from).Ledger, m)
 		}
 	case *protocol.Replay:
 		if w.config.Network.Is(from, config.Connector) {

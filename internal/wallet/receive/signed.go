@@ -40,10 +40,11 @@ func (s *signature) Code(c *wire.Coder) {
 }
 
 type signatures struct {
-	file   localcopy.Jotter
-	unread [][]byte // Its records that we have yet to recall.
-	saving signature
-	buf    []byte
+	file    localcopy.Jotter
+	reading bool
+	unread  [][]byte // Its records that we have yet to recall.
+	saving  signature
+	buf     []byte
 
 	kept  flow.Ring[signature]
 	fresh []signature // Of this round.
@@ -86,7 +87,8 @@ func (s *signatures) save(signed signature) {
 func (r *Receiver) RecallSignatures(disk vfs.FS) {
 	s := &r.signatures
 	s.file.Open(disk, disk.PathJoin(r.config.Resolve(r.config.Data), "signatures-received"), signedSize)
-	s.file.Read(func([]byte) bool { return true }, func(records [][]byte) { s.unread = records[max(len(records)-maxSigned, 0):] })
+	s.reading = true
+	s.file.Read(func([]byte) bool { return true }, func(records [][]byte) { s.reading, s.unread = false, records[max(len(records)-maxSigned, 0):] })
 }
 
 // recallSome takes few in a round, since a wallet that has just started has deadlines to meet.
@@ -126,6 +128,8 @@ func (r *Receiver) spareAgain(origin string, id protocol.PaymentID) {
 		signed := *s.kept.At(serial - s.oldest)
 		signed.until = r.now.Add(signedFor)
 		s.fresh = append(s.fresh, signed)
+	} else if !s.reading && s.unread == nil {
+		r.out.Send(origin, &protocol.Signed{Payments: []protocol.PaymentSignature{{Payment: id}}, Spare: true})
 	}
 }
 

@@ -43,6 +43,7 @@ type List struct {
 	byKey     map[payerKey]int   // Counts those too.
 	owed      map[string]int     // Counts the open ones, by payee.
 	reported  map[string]int
+	heldKeys  int
 	unsaved   map[protocol.Hash]bool
 
 	// These last for one entry of the log.
@@ -122,6 +123,9 @@ func (l *List) count(item *Item, n int) {
 			delete(l.owed, item.Payee)
 		}
 	}
+	if item.HoldsKey() {
+		l.heldKeys += n
+	}
 	if item.Waiting != nil {
 		key := payerKey{item.Payer, item.Waiting.Key}
 		if l.byKey[key] += n; l.byKey[key] == 0 {
@@ -132,6 +136,17 @@ func (l *List) count(item *Item, n int) {
 
 // OfEscrow returns a slot's breaks. The caller must not change them.
 func (l *List) OfEscrow(id protocol.EscrowID) []*Item { return l.byEscrow[id] }
+
+// HoldsKeys reports whether any break HoldsKey.
+func (l *List) HoldsKeys() bool { return l.heldKeys > 0 }
+
+// HeldKey returns the command of a slot's break that does, or nil. The caller must not change it.
+func (l *List) HeldKey(id protocol.EscrowID) *protocol.Reinstate {
+	if i := slices.IndexFunc(l.byEscrow[id], (*Item).HoldsKey); i >= 0 {
+		return l.byEscrow[id][i].Waiting
+	}
+	return nil
+}
 
 // WaitingOn returns the waiting breaks that an account must pay, or for which it must be opened. The caller must not change them.
 func (l *List) WaitingOn(account string) []*Item { return l.byAccount[account] }

@@ -78,7 +78,7 @@ type delivery struct {
 // Asked is the only timer, since a restored ledger asks several times a second. The wallet must know of all its held escrows by now.
 func (c *Checker) Asked(ledger string, m *protocol.Reconcile) {
 	a := c.audits[ledger]
-	if ledger == c.home || a != nil && (a.busy > 0 || c.now.Sub(a.looked).Abs() < lookEvery) {
+	if a != nil && (a.busy > 0 || c.now.Sub(a.looked).Abs() < lookEvery) {
 		return
 	}
 	if c.eras.Wait(c.now, ledger, 0) > 0 {

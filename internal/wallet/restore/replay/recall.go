@@ -12,12 +12,13 @@ type recall struct {
 	first            protocol.Slot
 	last             protocol.EscrowID
 	signed           func(*protocol.Signature)
+	denied           bool // The receiver's wallet has said that it has none.
 }
 
 func (d *Desk) askReceiver(e *protocol.Prepare, payment protocol.PaymentID, hops []protocol.Hop, signed func(*protocol.Signature)) {
 	last := len(hops) - 1
 	ledger := d.ledgers.Dormant(hops[last].Ledger).Ledger
-	d.recalls[payment] = recall{ledger.Wallet, ledger.ID, e.Slot, e.Terms.Escrows(e.Slot, hops)[last], signed}
+	d.recalls[payment] = recall{ledger.Wallet, ledger.ID, e.Slot, e.Terms.Escrows(e.Slot, hops)[last], signed, false}
 	d.out.Send(ledger.Wallet, &protocol.WantSpare{Payment: payment})
 }
 
@@ -25,6 +26,10 @@ func (d *Desk) askReceiver(e *protocol.Prepare, payment protocol.PaymentID, hops
 func (d *Desk) Recalled(network *config.Directory, receiver string, m *protocol.PaymentSignature) {
 	r, asked := d.recalls[m.Payment]
 	if !asked || r.receiver != receiver {
+		return
+	}
+	if r.denied = m.Signature == (protocol.Signature{}); r.denied {
+		d.recalls[m.Payment] = r
 		return
 	}
 	delete(d.recalls, m.Payment)

@@ -39,6 +39,8 @@ type Desk struct {
 
 	recalls   map[protocol.PaymentID]recall
 	witnessed flow.Recent[protocol.PaymentID, protocol.Signature]
+	searching int // Questions about signatures that our ledger, disk or bank has yet to answer.
+	doubts    doubts
 }
 
 // New returns one for the wallet of a ledger.

@@ -25,40 +25,40 @@ func (d *Desk) Changed(e *protocol.Escrow, payment protocol.PaymentID) {
 	if !isFirstHop(e) {
 		return
 	}
-	home := d.ledgers.Of(d.home)
-	switch d.Signatures.Note(home, e, payment); {
+	switch d.Signatures.Note(d.ledgers.Of(d.home), e, payment); {
 	case e.State == protocol.Executed && e.Acceptance != nil:
 		d.witnessed.Put(payment, e.Acceptance.Signature)
 	case e.State == protocol.Refunded: // Its sender may now pay some other way.
 		d.witnessed.Delete(payment)
 	case e.State == protocol.Prepared:
-		if signature := d.witnessed.Get(payment); signature != (protocol.Signature{}) {
-			d.payAgain(e.Slot, payment, signature)
-		} else if first := e.Slot; predatesRestore(home, e) {
-			d.Signatures.Seek(payment, func(signature *protocol.Signature) {
-				if signature != nil {
-					d.payAgain(first, payment, *signature)
-				}
-			})
-			d.askOthers(e, payment)
-		}
+		d.search(e, payment)
+	}
+}
+
+// search has a first hop that has not ended paid again, if anybody has its signature from before a restore.
+func (d *Desk) search(e *protocol.Escrow, payment protocol.PaymentID) {
+	if signature := d.witnessed.Get(payment); signature != (protocol.Signature{}) {
+		d.payAgain(e.Slot, payment, signature)
+	} else if first := e.Slot; predatesRestore(d.ledgers.Of(d.home), e) {
+		d.seek(payment, func(signature *protocol.Signature) { d.payAgain(first, payment, *signature) })
+		d.askOthers(e, payment)
 	}
 }
 
 // seekProof is for a first hop that the ledger has lost, and that no later hop confirms. Our own signature shows that it executed, as does the receiver's with its ledger's word.
 func (d *Desk) seekProof(party ledgerclient.Party, first *protocol.Reinstate, hops []protocol.Hop) {
 	pay := func(signature *protocol.Signature) {
-		if signature != nil && first.Terms.Accepted(&protocol.Proof{Signature: *signature}) {
+		if first.Terms.Accepted(&protocol.Proof{Signature: *signature}) {
 			m := *first
 			m.Proof = &protocol.Execution{Acceptance: protocol.Proof{Signature: *signature}}
-			d.ledgers.Of(d.home).DoFor(d.now, party, &m, nil)
+			d.do(party, &m, nil)
 		}
 	}
 	payment := first.Terms.ID()
 	if signature := d.witnessed.Get(payment); signature != (protocol.Signature{}) {
 		pay(&signature)
 	} else if _, asked := d.recalls[payment]; !asked {
-		d.Signatures.Seek(payment, pay)
+		d.seek(payment, pay)
 		d.askReceiver(&first.Prepare, payment, hops, pay)
 	}
 }
@@ -86,13 +86,14 @@ func (d *Desk) payAgain(first protocol.Slot, payment protocol.PaymentID, signatu
 
 func (d *Desk) reinstate(e *protocol.Evidence, signature protocol.Signature) {
 	proof := &protocol.Execution{Acceptance: protocol.Proof{Signature: signature}}
-	d.ledgers.Of(d.home).DoFor(d.now, ledgerclient.Party{Account: e.Payer}, &protocol.Reinstate{Prepare: e.Prepare, Proof: proof}, nil)
+	d.do(ledgerclient.Party{Account: e.Payer}, &protocol.Reinstate{Prepare: e.Prepare, Proof: proof}, nil)
 }
 
 func (d *Desk) askBank(first protocol.Slot, payment protocol.PaymentID) {
 	d.ifHeld(first, payment, func(e *protocol.Evidence) {
+		d.searching++
 		d.Bank.SignIfPosted(&e.Prepare, func(signature *protocol.Signature, answered bool) {
-			if signature != nil {
+			if d.searching--; signature != nil {
 				d.payAgain(first, payment, *signature)
 			} else if !answered {
 				d.askBank(first, payment)
@@ -102,8 +103,12 @@ func (d *Desk) askBank(first protocol.Slot, payment protocol.PaymentID) {
 }
 
 func (d *Desk) ifHeld(first protocol.Slot, payment protocol.PaymentID, use func(*protocol.Evidence)) {
-	read := &protocol.ReadHops{Account: first.Payer, Escrow: new(first.On(d.home))}
-	d.ledgers.Of(d.home).DoFor(d.now, ledgerclient.Party{Account: first.Payer}, read, func(r *protocol.Reply) {
+	d.readIfHeld(first.Payer, first.On(d.home), payment, use)
+}
+
+// readIfHeld finds a lost first hop that is in doubt too.
+func (d *Desk) readIfHeld(payer string, id protocol.EscrowID, payment protocol.PaymentID, use func(*protocol.Evidence)) {
+	d.do(ledgerclient.Party{Account: payer}, &protocol.ReadHops{Account: payer, Escrow: &id, Since: d.now}, func(r *protocol.Reply) {
 		page, _ := ledgerclient.Found[protocol.Hops](r) // A held escrow of our customer's can always be read.
 		if page != nil && len(page.Hops) == 1 && page.Hops[0].State == protocol.Prepared && page.Hops[0].Terms.ID() == payment {
 			use(&page.Hops[0])
