@@ -142,7 +142,7 @@ func (o *Office) change(ctx context.Context, deed customer.Deed, all []*target) 
 	case client.Rename:
 		steps = append(steps, judge, begin, command, o.saveNames)
 	case client.Close:
-		steps = append(steps, o.findClosings, o.judgePooled, o.refuseBusy, begin, o.handOverPooled, command)
+		steps = append(steps, o.findClosings, o.judgePooled, o.refuseOwed, o.refuseBusy, begin, o.handOverPooled, command)
 	default:
 		steps = append(steps, begin, command)
 	}

@@ -65,7 +65,28 @@ func (o *Office) judgePooled(ctx context.Context, all []*target) error {
 	return nil
 }
 
-// handOverPooled does so at a closing.
+// refuseOwed refuses to close a pooled account that an open break names, since that would pay or charge its next holder.
+// The ledger does so for any other. It is too late for that here, since the account is handed over before its deed is recorded.
+func (o *Office) refuseOwed(ctx context.Context, all []*target) (err error) {
+	all = those(all, func(t *target) bool { return t.pooled })
+	named, after := map[string]bool{}, protocol.Hash{}
+	for page := (&protocol.Breaks{More: len(all) > 0}); page.More; {
+		if page, err = ask[*protocol.Breaks](ctx, o, &protocol.GetBreaks{After: after}); err != nil {
+			return err
+		}
+		for _, b := range page.Breaks {
+			if after = b.ID(); !b.Closed {
+				named[b.Payer], named[b.Payee] = true, true
+			}
+		}
+	}
+	for _, t := range those(all, func(t *target) bool { return named[t.account] }) {
+		t.refusal = explain(protocol.NotEmpty)
+	}
+	return nil
+}
+
+// handOverPooled hands the pooled accounts over at a closing.
 func (o *Office) handOverPooled(ctx context.Context, all []*target) error {
 	all = those(all, func(t *target) bool { return t.pooled })
 	if err := o.namePooled(ctx, all); err != nil {
@@ -75,9 +96,17 @@ func (o *Office) handOverPooled(ctx context.Context, all []*target) error {
 		return nil
 	}
 	return o.handOver(ctx, all, func(ctx context.Context, some []*target) error {
-		return o.Witness.Remember(ctx, tenures(those(some, witnessed), func(t *target) holders.Number { return t.next }))
+		leaving := those(some, func(t *target) bool { return !t.lost && t.next != o.present(t) })
+		if err := o.Witness.Remember(ctx, ends(leaving, o.present)); err != nil {
+			return err
+		}
+		return o.Witness.Remember(ctx, tenures(those(some, witnessed), successor))
 	})
 }
+
+func (o *Office) present(t *target) holders.Number { return holders.Of(o.rows.Peek(), t.account) }
+
+func successor(t *target) holders.Number { return t.next }
 
 func keyless(t *target) bool { return t.key == "" }
 
@@ -91,6 +120,33 @@ func tenures(all []*target, holder func(*target) holders.Number) (list []holders
 	return list
 }
 
+func ends(all []*target, holder func(*target) holders.Number) []holders.Tenure {
+	list := tenures(all, holder)
+	for i := range list {
+		list[i].Ended = true
+	}
+	return list
+}
+
+// findOvertaken finds the closings whose keys name holders who have left, while the present ones have not.
+// Such a one was lost, and is repeated after a later one.
+func (o *Office) findOvertaken(ctx context.Context, all []*target) error {
+	left, err := o.Witness.Recall(ctx, ends(all, successor))
+	if err != nil {
+		return err
+	}
+	presentLeft, err := o.Witness.Recall(ctx, ends(all, o.present))
+	if err != nil {
+		return err
+	}
+	for i, t := range all {
+		if t.kept = left[i] && !presentLeft[i]; t.kept {
+			t.next = o.present(t)
+		}
+	}
+	return nil
+}
+
 // namePooled gives a closing with no key the last number that the core knows and the rows have lost. However often the closing
 // was made and is repeated, that is the number with which the core's present holder has marked its payments.
 func (o *Office) namePooled(ctx context.Context, all []*target) error {
@@ -99,6 +155,9 @@ func (o *Office) namePooled(ctx context.Context, all []*target) error {
 		if t.next = holders.Named(t.key); keyless(t) {
 			t.next = holders.Of(rows, t.account)
 		}
+	}
+	if err := o.findOvertaken(ctx, those(all, func(t *target) bool { return rows.Restored() && !keyless(t) })); err != nil {
+		return err
 	}
 	all = those(all, keyless)
 	for asked := all; len(asked) > 0 && rows.Restored(); {
@@ -134,7 +193,7 @@ func (o *Office) findKept(ctx context.Context, rows state.View, all []*target) e
 	all = those(all, func(t *target) bool {
 		return t.lost && t.next != 0 && holders.Since(rows, t.account) >= eras.Current().Cursor
 	})
-	known, err := o.Witness.Recall(ctx, tenures(all, func(t *target) holders.Number { return t.next }))
+	known, err := o.Witness.Recall(ctx, tenures(all, successor))
 	if err != nil {
 		return err
 	}

@@ -165,6 +165,7 @@ func TestTwoLostClosingsGiveTheLastHolderItsOwnPaymentsAlone(t *testing.T) {
 		"with keys":      {[]string{"one", "two"}, []string{"one", "two", "one", "two"}, []int{2, 3}, "own paid"},
 		"with none":      {[]string{"", ""}, []string{"", "", ""}, []int{1, 2}, "own paid"},
 		"with one":       {[]string{"one", ""}, []string{"one", "", ""}, []int{2}, "own paid"},
+		"out of order":   {[]string{"one", "two"}, []string{"two", "one"}, []int{1}, "own paid"},
 		"with a slip":    {[]string{"one", "two"}, []string{"one", "tow"}, nil, "already_debited refunded holder_in_doubt"},
 		"with it mended": {[]string{"one", "two"}, []string{"one", "tow", "two"}, nil, "own paid"},
 	} {

@@ -6,13 +6,11 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/ledger/native/restore"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 // The provider sees its slip, and repeats both in their order before it ends the halt.
 func TestLostClosingsThatWereRepeatedOutOfOrderCanBeMended(t *testing.T) {
-	bugs.Open(t, 3740, bugs.Always)
 	l := newLettings(t)
 	backup := l.Backup("A/0")
 	l.close("one", false)
@@ -58,7 +56,6 @@ func (l lettings) oweBreak() protocol.Break {
 
 // The account changes hands after the restore, and so no closing is lost.
 func TestABreakOfAPooledAccountDoesNotPayItsNextHolder(t *testing.T) {
-	bugs.Open(t, 3741, bugs.Always)
 	l := newLettings(t)
 	owed := l.oweBreak()
 	l.LiftHalt("A")

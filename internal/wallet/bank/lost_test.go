@@ -2,6 +2,7 @@ package bank_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/lab/testkit/slow"
+	"example.com/relay/protocol"
 )
 
 // wages runs a payroll of one row.
@@ -55,6 +57,9 @@ func TestAnOrderThatWasHeldInTheBackupAndThenPostedIsNotCalledUnpaid(t *testing.
 			w.posted("2541", 1100)
 			w.a.fails.Store(banking.Reserve) // Or its answer would have the payment put back.
 			w.restore("A", backup)
+			progress := func() *protocol.Breaks { return w.Operate("A", new(protocol.GetBreaks)).Body.(*protocol.Breaks) }
+			w.Eventually("the wait for the core alone", func() bool { return slices.Equal(progress().Unfinished, []string{"A/wallet"}) })
+			w.Operate("A", &protocol.Waive{Era: progress().Era, Connector: "A/wallet"})
 			w.DismissDoubt("A")
 			w.Eventually("its refund", func() bool {
 				payer, err := w.Wallet("A").Account(t.Context(), map[string]string{"A:2542": "A:pool", "A:1": "A:1"}[sender])

@@ -9,7 +9,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// This file has the core remember which holders its accounts have been given, by a mark for each.
+// This file has the core remember which holders its accounts have been given, and which have left, by a mark for each.
 
 // Remember leaves the marks of at most banking.MaxCalls tenures.
 func (d *Desk) Remember(ctx context.Context, all []holders.Tenure) error {
@@ -28,7 +28,11 @@ func (d *Desk) marked(ctx context.Context, all []holders.Tenure, like banking.Ca
 	}
 	var calls []banking.Call
 	for _, t := range all {
-		like.Account, like.ID = t.Account, "mark-"+protocol.Digest("bank holder", &t.Account, new(uint64(t.Holder))).String()
+		tag := "bank holder"
+		if t.Ended {
+			tag = "bank holder's end"
+		}
+		like.Account, like.ID = t.Account, "mark-"+protocol.Digest(tag, &t.Account, new(uint64(t.Holder))).String()
 		calls = append(calls, like)
 	}
 	answers, err := try(ctx, d, answerTime, func(ctx context.Context) ([]banking.Answer, error) { return d.core.Do(ctx, calls) })

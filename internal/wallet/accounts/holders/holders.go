@@ -34,10 +34,11 @@ func (n Number) Keyed() bool { return n >= firstKeyed }
 // Next returns the holder who follows one, if no key names it.
 func (n Number) Next() Number { return n + 1 }
 
-// A Tenure is one holder's time with one account.
+// A Tenure is the beginning of one holder's time with one account, or its end.
 type Tenure struct {
 	Account string
 	Holder  Number
+	Ended   bool
 }
 
 // A holder is what its row says: these numbers, in eight bytes each.
