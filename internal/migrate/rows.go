@@ -33,6 +33,7 @@ var errNothingYet = errors.New("there is nothing to copy")
 var rowSteps = []rowStep{
 	{"webhooks", copyWebhooks},
 	{"the IDs of webhooks", keepWebhookIDs},
+	{"the IDs of refunds", keepRefundIDs},
 	{"open-payments", openPayments},
 	{"bills in slots", noteInscribedBills},
 	{"choices in slots", copySlotChoices},

@@ -132,20 +132,9 @@ func (m *Rows) untimedUntilNow(offersToo bool) owed.Untimed {
 
 // keepWebhookIDs has each outcome that an earlier release may have posted keep the ID that it had.
 func keepWebhookIDs(ctx context.Context, m *Rows) error {
-	last, restored := m.Peek().Now(), protocol.Instant(0)
-	if m.Peek().Restored() {
-		reply, err := m.Ask(ctx, new(protocol.GetBreaks))
-		if err != nil {
-			return err
-		}
-		restore, ok := reply.Body.(*protocol.Breaks)
-		if !ok {
-			return fmt.Errorf("reading when the ledger was restored: %w", reply.Refusal)
-		}
-		// A restore may have lost this step. What has been put back since then was posted by this release, if by any.
-		if restored = restore.Began; !owed.MovedInThisEra(m.Peek()) {
-			last = restored - 1
-		}
+	last, restored, err := m.lastPostedEarlier(ctx)
+	if err != nil {
+		return err
 	}
 	return m.Do(ctx, func(t *state.Tx) error {
 		if owed.SetLastPlaced(t, last); restored != 0 {
@@ -153,4 +142,33 @@ func keepWebhookIDs(ctx context.Context, m *Rows) error {
 		}
 		return nil
 	})
+}
+
+// keepRefundIDs does the same for the refunds of release f2ee2c13.
+func keepRefundIDs(ctx context.Context, m *Rows) error {
+	last, _, err := m.lastPostedEarlier(ctx)
+	if err != nil {
+		return err
+	}
+	return m.Do(ctx, func(t *state.Tx) error { owed.SetLastRefundByAttempt(t, last); return nil })
+}
+
+// lastPostedEarlier returns the time of the last outcome that an earlier release may have posted, and that of the ledger's last restore, or zero.
+func (m *Rows) lastPostedEarlier(ctx context.Context) (last, restored protocol.Instant, _ error) {
+	if last = m.Peek().Now(); !m.Peek().Restored() {
+		return last, 0, nil
+	}
+	reply, err := m.Ask(ctx, new(protocol.GetBreaks))
+	if err != nil {
+		return 0, 0, err
+	}
+	restore, ok := reply.Body.(*protocol.Breaks)
+	if !ok {
+		return 0, 0, fmt.Errorf("reading when the ledger was restored: %w", reply.Refusal)
+	}
+	// A restore may have lost the step that asks. What has been put back since then was posted by this release, if by any.
+	if !owed.MovedInThisEra(m.Peek()) {
+		last = restore.Began - 1
+	}
+	return last, restore.Began, nil
 }

@@ -130,3 +130,24 @@ func TestWebhooksGoOnPastAVolumeThatIsAway(t *testing.T) {
 	back()
 	e.await("outgoing.refused old", 1)
 }
+
+// The restore loses the order's slots, and the wallet ends it again from the hop that is left on B.
+func TestARefundThatARestoreLosesKeepsItsWebhookID(t *testing.T) {
+	slow.Test(t)
+	n := pocket.New(t, local.Options{})
+	e := newEndpoint(n)
+	n.Restart("A/wallet", func(node *pocket.Node) { node.Config.Webhook = e.hook })
+	backup := n.Backup("A/0")
+	_, err := n.Wallet("A").Pay(t.Context(), client.Order{Key: "rent", Memo: "rent", Sender: "A:1", Receiver: "B:2", Amount: 10, MaxCost: 100})
+	n.Check(err)
+	n.Eventually("the decline", func() bool {
+		offers, _ := n.Wallet("B").Offers(t.Context())
+		return len(offers) > 0 && n.Wallet("B").Decline(t.Context(), offers[0].ID) == nil
+	})
+	for restores := range 3 {
+		if ids := slices.Compact(e.await("outgoing.refunded rent", restores+1)); len(ids) != 1 {
+			t.Fatalf("after %d restores it has come as %q", restores, ids)
+		}
+		n.Restart("A/0", func(*pocket.Node) { n.Restore("A/0", backup) })
+	}
+}

@@ -72,6 +72,7 @@ func (s *Sender) endAgain(slot protocol.Slot, lost *note, p *payment, done func(
 
 // closeLost ends an order whose refunded attempt a restore has lost.
 func (s *Sender) closeLost(p *payment, lost *note) {
+	p.Deadline = lost.Deadline // The refund's webhook is named by it, and a repeat may have had another by default.
 	if p.previous = lost; p.stage != closing {
 		s.close(p, failure{Refusal: customer.LostInRestore})
 	}

@@ -88,6 +88,7 @@ var kinds = []kind{
 	// What was fixed once, at the first start or at an upgrade. It is the only copy, so to change it is to delete it.
 	{prefix: "hooks/naming"},
 	{prefix: "hooks/placed"},
+	{prefix: "hooks/refunds"},
 	{prefix: "hooks/unnamed"},
 	{prefix: "migrated/"},
 	{prefix: "old transfers"},

@@ -76,3 +76,22 @@ func TestAPaymentThatHasHadAnotherIDIsNotAnnouncedAsPaid(t *testing.T) {
 		t.Errorf("it is %s", m.Type)
 	}
 }
+
+func TestARefundIsNamedByItsOrderUnlessAnEarlierReleaseMayHavePostedIt(t *testing.T) {
+	upgraded := time.Now()
+	name := func(attempt string, deadline, ended time.Duration) string {
+		p := client.Payment{ID: attempt, State: client.Refunded, Key: "k", Sender: "A:1", Receiver: "B:2", Amount: 50, Deadline: upgraded.Add(deadline), Updated: upgraded.Add(ended)}
+		return naming{ledger: "A", lastByAttempt: protocol.InstantOf(upgraded)}.message(&client.Event{Cursor: uint64(ended), Payment: p}).ID
+	}
+	first := name("second attempt", time.Minute, time.Second)
+	if again := name("", time.Minute, time.Hour); again != first {
+		t.Errorf("it is %s, and after a restore %s", first, again)
+	}
+	if name("second attempt", 2*time.Minute, time.Second) == first {
+		t.Error("another order with its key has its ID")
+	}
+	earlier := protocol.Digest("webhook", new("attempt"), new("B:2"), new(int64(50)))
+	if got := name("attempt", time.Minute, 0); got != "A-outgoing-refunded-"+earlier.String()[:32] {
+		t.Errorf("one from before the upgrade is %s", got)
+	}
+}

@@ -74,6 +74,9 @@ func (p *Poster) Run(ctx context.Context) error {
 				names.lastPlaced, err = owed.LastPlaced(v)
 			}
 			if err == nil {
+				names.lastByAttempt, err = owed.LastRefundByAttempt(v)
+			}
+			if err == nil {
 				names.lost, err = owed.NamesLost(v)
 			}
 			return err
@@ -158,11 +161,12 @@ func (p *Poster) Owed(ctx context.Context, after uint64) (client.Webhooks, error
 }
 
 // A naming makes messages. An outcome's ID names its payment, so that one which a restore loses and gets back keeps it.
+// That of a sender's refund names its order, since a restore may leave no trace of the last attempt.
 // That of an offer or a refusal names a cursor, and a time too, since a lost change may have had that cursor.
 type naming struct {
 	ledger string
 	owed.Untimed
-	lastPlaced, lost protocol.Instant
+	lastPlaced, lastByAttempt, lost protocol.Instant
 }
 
 func (n naming) message(e *client.Event) webhook.Message {
@@ -176,7 +180,11 @@ func (n naming) message(e *client.Event) webhook.Message {
 		untimed = n.Offers
 	}
 	id := fmt.Sprintf("%s-%d-%s", n.ledger, e.Cursor, side)
-	if at := protocol.InstantOf(p.Updated); at > n.lastPlaced && p.State.Final() && p.ID != "" {
+	at := protocol.InstantOf(p.Updated)
+	if side == "outgoing" && p.State == client.Refunded && at > max(n.lastPlaced, n.lastByAttempt) {
+		// A key that a restore has freed may be used for another order.
+		id = fmt.Sprintf("%s-%s-%s-%.32s", n.ledger, side, p.State, protocol.Digest("refund's webhook", &p.Sender, &p.Key, &p.Receiver, new(protocol.InstantOf(p.Deadline))))
+	} else if at > n.lastPlaced && p.State.Final() && p.ID != "" {
 		// A transfer's ID is its key's, which a restore frees for another transfer.
 		id = fmt.Sprintf("%s-%s-%s-%.32s", n.ledger, side, p.State, protocol.Digest("webhook", &p.ID, &p.Receiver, &p.Amount))
 	} else if at > untimed {

@@ -18,6 +18,7 @@ const (
 	owedPrefix = "hooks/owed/"
 	namingKey  = "hooks/naming"
 	placedKey  = "hooks/placed"
+	refundsKey = "hooks/refunds"
 	unnamedKey = "hooks/unnamed"
 	// rowBits says how many positions' spans share a row. A row then has 12 KB at most.
 	rowBits = 13
@@ -50,6 +51,14 @@ func (u *Untimed) Code(c *wire.Coder) { c.Fields(&u.Offers, &u.Outcomes) }
 
 // LastPlaced is the last time at which an outcome's ID named its place in the history, and not its payment. Those keep theirs for good.
 func LastPlaced(v state.View) (protocol.Instant, error) { return timeIn(v, placedKey) }
+
+// LastRefundByAttempt is the last time at which a refund's ID named its last attempt, and not its order. Those keep theirs for good.
+func LastRefundByAttempt(v state.View) (protocol.Instant, error) { return timeIn(v, refundsKey) }
+
+// SetLastRefundByAttempt saves that time.
+func SetLastRefundByAttempt(t *state.Tx, last protocol.Instant) {
+	t.Put(refundsKey, strconv.AppendInt(nil, int64(last), 10))
+}
 
 // NamesLost is the time of the last restore that may have lost such outcomes, and so all that their IDs were made of. It is zero if there was none.
 func NamesLost(v state.View) (protocol.Instant, error) { return timeIn(v, unnamedKey) }
