@@ -18,7 +18,7 @@ written; [docs/](../docs/architecture.md) says how they are. Designs that lost a
 | Payments | [Two modes, one escrow](two-modes.md) · [Timeouts in universal mode](timeouts.md) · [The longest lock](longest-lock.md) · [Choosing a route and a committee](notary-selection.md) · [Choosing by delay](choosing-by-delay.md) · [Load is not distance](load-is-not-distance.md) · [One encoding, on plain TLS](encoding-and-links.md) · [Refunds after a restart](refunds-after-a-restart.md) · [Calling a payment off](withdrawals.md) · [Sharing a wallet](sharing-a-wallet.md) · [What an order waits for](what-an-order-waits-for.md) · [A quote that can be paid](quotes-that-can-be-paid.md) · [No final refusal by one clock](two-clocks.md) |
 | The protocol | [Designing protocol 2](protocol-2.md) · [Protocol 2, measured](protocol-2-runs.md) · [Which hops lock when](parallel-locking.md) · [Protobuf from the same list of fields](formats.md) · [One break, with nothing lost](one-break.md) · [One version on the wire](one-version.md) |
 | Sharing a node | [Serving peers in turn](taking-turns.md) · [The flood workload](flood.md) · [What the defences cost](cost-of-fairness.md) |
-| Ledgers | [The engine and its storage](ledger-engine.md) · [Segments](segments.md) · [Fewer bytes](bytes.md) · [A ledger that forgets](horizon.md) · [A trial of the ledger's disk](disk-trial.md) · [The restart rule](restart-rule.md) · [Replicas that come and go](membership.md) · [Ten million accounts](large-book.md) · [Partial cuts](partial-cuts.md) · [Eras](eras.md) · [Which heads may stop a ledger](which-heads-count.md) · [Reconciling](reconciling.md) · [In flight at a restore](in-flight-at-a-restore.md) · [Proof moves money](proof-moves-money.md) · [Dating an acceptance](dating-an-acceptance.md) · [Demoting a silent replica](demotion.md) · [Binding a disk to its place](bound-disks.md) · [Copying by offset](copy-by-offset.md) · [A lone replica's clock](lone-clock.md) |
+| Ledgers | [The engine and its storage](ledger-engine.md) · [Segments](segments.md) · [Fewer bytes](bytes.md) · [A ledger that forgets](horizon.md) · [A double payment that was two payments](a-false-double-payment.md) · [A trial of the ledger's disk](disk-trial.md) · [The restart rule](restart-rule.md) · [Replicas that come and go](membership.md) · [Ten million accounts](large-book.md) · [Partial cuts](partial-cuts.md) · [Eras](eras.md) · [Which heads may stop a ledger](which-heads-count.md) · [Reconciling](reconciling.md) · [In flight at a restore](in-flight-at-a-restore.md) · [Proof moves money](proof-moves-money.md) · [Dating an acceptance](dating-an-acceptance.md) · [Demoting a silent replica](demotion.md) · [Binding a disk to its place](bound-disks.md) · [Copying by offset](copy-by-offset.md) · [A lone replica's clock](lone-clock.md) |
 | Notaries | [Embedding CometBFT](notary-engine.md) · [The log under an adversary](adversary.md) · [One notary's share of the log](log-shares.md) · [The unanimous path](unanimous-path.md) · [Votes straight to the ledgers](direct-votes.md) · [Faulty notaries, far apart](faulty-notaries-far-apart.md) · [Verdicts take turns](verdict-turns.md) · [A fixed share for work that nobody vouches for](fixed-shares.md) · [One verdict, even if the log forks](forks.md) · [The signature inside a verdict](signature-in-a-verdict.md) · [Winding up a committee](winding-up.md) · [Closings, and retiring](closings.md) · [A notary works by the batch](notary-batches.md) · [Batches and briefs on trial](batches-and-briefs-on-trial.md) |
 | Connectors | [Rationing their money](liquidity.md) · [The desk](desk.md) · [Locking early, under consents](consents.md) · [Standing consent and waiting one's turn](standing-consent.md) · [A letter that opens twice](letters.md) · [A claim behind dust](claims-under-dust.md) · [Reserving time for claims](reserved-claims.md) · [Stale and false prices](false-prices.md) · [A claim waits behind a bounded time](claims-on-a-line.md) · [A line that is shared, or collapses](slowest-line.md) · [What universal mode may lose](universal-exposure.md) · [Prices that are mistakes](price-checks.md) |
 | Wallets | [A bank's own core](pooled-names.md) · [What a restored wallet asks that core](marks-in-the-core.md) · [Settling lost postings](settling-lost-postings.md) · [A provider's back office](back-office.md) · [An account's name is not its holder](account-holders.md) · [Holders are named](named-holders.md) · [A payroll's keys](payroll.md) · [A payroll that is not understood](payroll-understood.md) · [A trial of those three](business-trial.md) · [A remittance in one step](remittance.md) · [State as rows](rows.md) · [A theft is a restore of the rows](kinds-of-rows.md) · [Letters to a lost key](lost-letter-keys.md) · [Open Payments on rows](open-payments-on-rows.md) · [Limits after a restore](limits-after-a-restore.md) · [An order is saved when it is answered](saved-when-answered.md) · [Streams and webhooks](following-outcomes.md) · [Every interface but the payment](interfaces.md) |

@@ -1,13 +1,13 @@
 # 3761. A refund that a restore has lost is announced again, under a new webhook id
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a restore that loses a refunded order which has a hop on another ledger, and a provider that takes webhooks
 - Found by: a long run
-- Tests: `go test ./lab/life -run OtherLives -seed 113 -seeds 1 -restores 4`
+- Tests: `TestARefundThatARestoreLosesKeepsItsWebhookID`, `TestARefundIsNamedByItsOrderUnlessAnEarlierReleaseMayHavePostedIt`
 
 **How it showed.** In one life of twenty, a declined universal payment was announced as `outgoing.refunded` three times, under three ids. A provider cannot tell that the later two are repeats, since they have no payment's `id` either. The state was true, and no money moved.
-A seed does not fix the races, so the run may not repeat it. It has no scripted test yet. This is its record:
+This is its record, from `go test ./lab/life -run OtherLives -seed 113 -seeds 1 -restores 4`:
 
 | Time | What happened |
 |---|---|
@@ -16,8 +16,8 @@ A seed does not fix the races, so the run may not repeat it. It has no scripted 
 | 50:03.4 | It is announced as `A-1799556599603059-outgoing-1799556603427545`. |
 | 50:14.7 | It is announced as `A-1799556614177117-outgoing-1799556614672955`. |
 
-**Cause,** not traced. It is probably the fix of [2763](2763-an-unpaid-order-is-forgotten.md), which ends such an order again in each new era. That ending seems to be a voided slot, whose webhook is named by its era and cursor, and not by its payment.
+**Cause.** The fix of [2763](2763-an-unpaid-order-is-forgotten.md) ends such an order again in each new era, by voiding its first slot. That has no attempt, and so its webhook was named by its cursor and time.
 
-**What to do meanwhile.** Take a second `outgoing.refunded` for one sender and key as a repeat.
+**The fix.** A sender's refund is named by its order: the sender, the key, the receiver and the deadline. Every stub has those. A refund from before the upgrade keeps the id that it had, by a time that the upgrade saves.
 
-**The most promising fix.** Name that webhook by the lost payment, as the first one was.
+**What was rejected.** The voided slot could have named the attempt whose stub came back. But the first webhook named the last attempt, and that one may have left no hop on another ledger.
