@@ -199,7 +199,8 @@ that it carried is not found. So the ledger takes only orders whose keys are UUI
 from over 5 minutes after the restore, and others get "unavailable". With --unknown-keys
 it takes any: a repeat of a lost order then pays again, at the suspense account's cost.
 A waived connector no longer keeps the escrows in doubt from being dismissed. Nor does
-the ledger's own wallet, once waived, while it seeks their signatures.
+the ledger's own wallet, once waived, while it seeks their signatures. Another ledger's
+wallet that is waived no longer keeps accounts from being closed.
 
 --old-keys needs no restore. It is for an upgraded ledger whose status has "old_keys", since
 the archive's first volumes are gone for good. A key that an earlier release lost may then pay again.`,
@@ -217,8 +218,8 @@ the archive's first volumes are gone for good. A key that an earlier release los
 			return refusal(protocol.NotFound, "%s has never been restored", o.ledger.ID)
 		}
 		for _, name := range connectors {
-			if !o.config.Network.Is(name, config.Connector) && !slices.Contains(b.Awaited, name) && name != o.ledger.Wallet {
-				return refusal(protocol.NotFound, "the directory has no connector %q", name)
+			if !o.config.Network.Is(name, config.Connector) && !slices.Contains(b.Awaited, name) && !o.config.Network.Is(name, config.Wallet) {
+				return refusal(protocol.NotFound, "the directory has no connector or wallet %q", name)
 			}
 		}
 		if unknownKeys {
@@ -231,7 +232,7 @@ the archive's first volumes are gone for good. A key that an earlier release los
 		}
 		return o.answer(map[string]any{"ledger": o.ledger.ID, "waived": connectors}, func() {
 			o.say("%s no longer waits for %s.", o.ledger.ID, strings.Join(connectors, ", "))
-			if !unknownKeys {
+			if !unknownKeys && slices.ContainsFunc(connectors, func(name string) bool { return !o.config.Network.Is(name, config.Wallet) }) {
 				o.say("Until a waived connector reports, it takes only orders whose keys are UUIDv7s from over 5 minutes after the restore, unless you also waive --unknown-keys.")
 			}
 		})

@@ -227,7 +227,7 @@ func (l *leader) breaks(c *caller, m *protocol.GetBreaks, work *int) (wire.Value
 // progress is Breaks with none listed.
 func (r *Replica) progress() *protocol.Breaks {
 	w := r.book.Window()
-	answer := &protocol.Breaks{Era: w.Era, Kept: w.Kept, Began: w.Began, Open: !w.Shut(), Unchecked: r.unchecked()}
+	answer := &protocol.Breaks{Era: w.Era, Kept: w.Kept, Began: w.Began, Open: !w.Shut(), Unchecked: slices.DeleteFunc(r.unchecked(), w.Waived)}
 	answer.Awaited = r.informants()
 	if r.awaitsOperator() {
 		answer.Awaited = append(answer.Awaited, restore.UnknownKeys)

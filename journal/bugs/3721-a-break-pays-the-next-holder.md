@@ -12,4 +12,4 @@
 
 **The fix.** From revision 4.3 a closing is refused as `not_empty` while any open break names the account as its payee. The operator settles or dismisses it.
 
-**What it does not cover.** A pooled account could still be closed, which was [bug 3741](3741-a-pooled-break-pays-the-next-holder.md), and a break may be listed after the closing. [The guide](../../docs/guides/provider.md#an-account-that-changed-hands-in-the-lost-window) says what to do.
+**What it does not cover.** A pooled account could still be closed, which was [bug 3741](3741-a-pooled-break-pays-the-next-holder.md), and a break could be listed after the closing, which was [bug 3802](3802-a-break-is-listed-after-the-closing.md). [The guide](../../docs/guides/provider.md#an-account-that-changed-hands-in-the-lost-window) says what to do.

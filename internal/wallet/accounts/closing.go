@@ -65,27 +65,6 @@ func (o *Office) judgePooled(ctx context.Context, all []*target) error {
 	return nil
 }
 
-// refuseOwed refuses to close a pooled account that an open break names, since that would pay or charge its next holder.
-// The ledger does so for any other. It is too late for that here, since the account is handed over before its deed is recorded.
-func (o *Office) refuseOwed(ctx context.Context, all []*target) (err error) {
-	all = those(all, func(t *target) bool { return t.pooled })
-	named, after := map[string]bool{}, protocol.Hash{}
-	for page := (&protocol.Breaks{More: len(all) > 0}); page.More; {
-		if page, err = ask[*protocol.Breaks](ctx, o, &protocol.GetBreaks{After: after}); err != nil {
-			return err
-		}
-		for _, b := range page.Breaks {
-			if after = b.ID(); !b.Closed {
-				named[b.Payer], named[b.Payee] = true, true
-			}
-		}
-	}
-	for _, t := range those(all, func(t *target) bool { return named[t.account] }) {
-		t.refusal = explain(protocol.NotEmpty)
-	}
-	return nil
-}
-
 // handOverPooled hands the pooled accounts over at a closing.
 func (o *Office) handOverPooled(ctx context.Context, all []*target) error {
 	all = those(all, func(t *target) bool { return t.pooled })

@@ -1,11 +1,13 @@
 package bank_test
 
 import (
+	"strings"
 	"testing"
 
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/ledger/native/restore"
+	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )
 
@@ -26,8 +28,12 @@ func TestLostClosingsThatWereRepeatedOutOfOrderCanBeMended(t *testing.T) {
 	l.wantOwner("rent", rent, "own paid")
 }
 
-// oweBreak has a restore lose a payment of 70 to the pooled account before its core has posted it. Its connector stays away.
-func (l lettings) oweBreak() protocol.Break {
+func (l lettings) breaks() *protocol.Breaks {
+	return l.Operate("A", new(protocol.GetBreaks)).Body.(*protocol.Breaks)
+}
+
+// loseGift has a restore lose a payment of 70 to the pooled account before its core has posted it. Its connector stays away, as may others.
+func (l lettings) loseGift(away ...string) {
 	backup := l.Backup("A/0")
 	l.a.fails.Store(banking.Commit)
 	l.Eventually("the way back", func() bool {
@@ -39,25 +45,51 @@ func (l lettings) oweBreak() protocol.Break {
 	if p, err := l.Wallet("B").Wait(l.Context(), "B:1", "gift"); err != nil || p.State != client.Paid {
 		l.Fatalf("set-up: the payment is %s (%v)", p.State, err)
 	}
-	l.Stop("AB")
-	l.Stop("A/wallet")
-	l.Stop("A/0")
+	for _, name := range append(away, "AB", "A/wallet", "A/0") {
+		l.Stop(name)
+	}
 	l.Restore("A/0", backup)
 	l.a.fails.Store(banking.Verb(""))
 	l.Start("A/0")
 	l.Start("A/wallet")
-	breaks := func() *protocol.Breaks { return l.Operate("A", new(protocol.GetBreaks)).Body.(*protocol.Breaks) }
 	for _, name := range []string{"AB", restore.UnknownKeys} {
-		l.Operate("A", &protocol.Waive{Era: breaks().Era, Connector: name})
+		l.Operate("A", &protocol.Waive{Era: l.breaks().Era, Connector: name})
 	}
-	l.Eventually("the break", func() bool { return len(breaks().Breaks) == 1 })
-	return breaks().Breaks[0]
+}
+
+// Only the sender's wallet can list the break.
+func TestNoAccountIsClosedWhileABreakMayYetBeListedForIt(t *testing.T) {
+	l := newLettings(t)
+	change := func(action client.Action, account string) error {
+		result, err := l.Wallet("A").ChangeAccounts(t.Context(), client.AccountChange{Action: action, Accounts: []string{account}})
+		if err == nil && result.Refused[0] != nil {
+			return result.Refused[0]
+		}
+		return err
+	}
+	l.loseGift("B/wallet")
+	l.Eventually("a new account", func() bool { return l.breaks().Open && change(client.Open, "A:new") == nil })
+	l.LiftHalt("A")
+	l.bank.gone.Store(true)
+	accounts := []string{"A:2541", "A:new"}
+	for _, account := range accounts {
+		if err := change(client.Close, account); wallet.RefusalOf(err) != protocol.Unavailable || !strings.Contains(err.Error(), "B/wallet") {
+			t.Errorf("the closing of %s gets %v", account, err)
+		}
+	}
+	l.Operate("A", &protocol.Waive{Era: l.breaks().Era, Connector: "B/wallet"})
+	for _, account := range accounts {
+		l.Eventually("the closing", func() bool { return change(client.Close, account) == nil })
+	}
 }
 
 // The account changes hands after the restore, and so no closing is lost.
 func TestABreakOfAPooledAccountDoesNotPayItsNextHolder(t *testing.T) {
 	l := newLettings(t)
-	owed := l.oweBreak()
+	l.loseGift()
+	l.Eventually("the break", func() bool { return len(l.breaks().Breaks) == 1 })
+	owed := l.breaks().Breaks[0]
+	l.Eventually("the end of B's check", func() bool { return len(l.breaks().Unchecked) == 0 })
 	l.LiftHalt("A")
 	l.bank.gone.Store(true)
 	result, err := l.Wallet("A").ChangeAccounts(t.Context(), client.AccountChange{Action: client.Close, Accounts: []string{"A:2541"}, Key: "left"})
