@@ -4,8 +4,9 @@ package jsonout
 
 import (
 	"encoding/binary"
-	"slices"
+	"encoding/hex"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/segmentio/encoding/json"
@@ -13,8 +14,22 @@ import (
 
 // String appends a string.
 func String[S ~string](text []byte, before string, s S) []byte {
-	return json.AppendEscape(append(text, before...), string(s), json.EscapeHTML)
+	text = append(text, before...)
+	for i := range len(s) {
+		if !plain[s[i]] {
+			return json.AppendEscape(text, string(s), json.EscapeHTML)
+		}
+	}
+	return append(append(append(text, '"'), s...), '"')
 }
+
+// plain says which bytes are never escaped.
+var plain = func() (table [256]bool) {
+	for b := ' '; b <= '~'; b++ {
+		table[b] = !strings.ContainsRune(`"\<>&`, b)
+	}
+	return table
+}()
 
 // SomeString appends a string unless it is empty.
 func SomeString[S ~string](text []byte, before string, s S) []byte {
@@ -50,23 +65,24 @@ func SomeTime(text []byte, before string, t time.Time) []byte {
 	return append(t.AppendFormat(append(append(text, before...), '"'), time.RFC3339Nano), '"')
 }
 
-var digits = func() (table [256]uint16) {
-	const hex = "0123456789abcdef"
-	for i := range table {
-		table[i] = uint16(hex[i>>4]) | uint16(hex[i&15])<<8
-	}
-	return table
-}()
+// digits spells four bytes at once.
+func digits(data uint32) uint64 {
+	const ones = 0x0101010101010101
+	x := uint64(data)
+	x = (x | x<<16) & 0x0000ffff0000ffff
+	x = (x | x<<8) & 0x00ff00ff00ff00ff
+	x = (x>>4 | x<<8) & (0x0f * ones)
+	return x + '0'*ones + (x+6*ones)>>4&ones*('a'-'0'-10)
+}
 
 // Hex appends some bytes as a string of digits.
 func Hex(text []byte, before string, data []byte) []byte {
 	text = append(append(text, before...), '"')
-	from := len(text)
-	text = slices.Grow(text, 2*len(data)+1)[:from+2*len(data)]
-	for i, b := range data {
-		binary.LittleEndian.PutUint16(text[from+2*i:], digits[b])
+	for ; len(data) >= 8; data = data[8:] {
+		text = binary.LittleEndian.AppendUint64(text, digits(binary.LittleEndian.Uint32(data)))
+		text = binary.LittleEndian.AppendUint64(text, digits(binary.LittleEndian.Uint32(data[4:])))
 	}
-	return append(text, '"')
+	return append(hex.AppendEncode(text, data), '"')
 }
 
 // SomeHash appends a hash unless it is zero.

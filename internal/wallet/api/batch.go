@@ -22,10 +22,17 @@ func (s *server) batch(r *request) (any, error) {
 	var result client.BatchResult
 	var ordersFailed, answersFailed error
 	var ordering sync.WaitGroup
-	if len(b.Orders) > 0 {
-		ordering.Go(func() { result.Orders, ordersFailed = s.takeOrders(r, b.Orders) })
+	order := func() {
+		if len(b.Orders) > 0 {
+			result.Orders, ordersFailed = s.takeOrders(r, b.Orders)
+		}
 	}
-	if len(b.Accept)+len(b.Decline) > 0 {
+	if len(b.Accept)+len(b.Decline) == 0 {
+		order()
+	} else {
+		if len(b.Orders) > 0 {
+			ordering.Go(order)
+		}
 		result.Accept, result.Decline, answersFailed = s.answerOffers(r, b.Accept, b.Decline)
 	}
 	ordering.Wait()

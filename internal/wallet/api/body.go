@@ -22,7 +22,9 @@ import (
 
 // decodeBody reads one JSON value, or says in the caller's own terms what is wrong with it and where.
 func decodeBody(body []byte, into any) error {
-	body = withoutMark(body)
+	if body = withoutMark(body); decodeUsual(body, into) {
+		return nil
+	}
 	// A proxy that checks orders must read the same one, so a name may not come twice or in another case, and text must be whole.
 	if err := strict.Unmarshal(body, into, strict.RejectUnknownMembers(true)); err != nil {
 		return explainBody(body, into, err)

@@ -33,7 +33,7 @@ func newConns(max int) *conns {
 	return &conns{max: max, byHolder: map[string]*list.List{}, places: map[net.Conn]place{}}
 }
 
-// opened is the server's ConnContext. A connection is its source's until it shows a token.
+// opened counts a new connection. A connection is its source's until it shows a token.
 func (c *conns) opened(ctx context.Context, conn net.Conn) context.Context {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -52,13 +52,10 @@ func (c *conns) opened(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-// changed is the server's ConnState.
-func (c *conns) changed(conn net.Conn, state http.ConnState) {
-	if state == http.StateClosed {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.remove(conn)
-	}
+func (c *conns) closed(conn net.Conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.remove(conn)
 }
 
 // claim gives a request's connection to the holder of its token.

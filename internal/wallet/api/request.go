@@ -5,13 +5,13 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"io"
 	"log/slog"
 	"net/http"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/relay/client"
@@ -147,17 +147,38 @@ func answer(w http.ResponseWriter, status int, v any) {
 	// Writing fails only if the caller has gone.
 	switch v := v.(type) {
 	case client.Payment:
-		_, _ = w.Write(append(appendPayment(make([]byte, 0, 1024+len(v.Receipt)), &v), '\n'))
+		text := borrowText()
+		defer returnText(text)
+		_, _ = w.Write(append(appendPayment(text.AvailableBuffer(), &v), '\n'))
+	case client.BatchResult:
+		if len(v.Orders)+len(v.Accept)+len(v.Decline) == 0 {
+			_, _ = w.Write(nothing)
+		} else {
+			_ = json.NewEncoder(w).Encode(v)
+		}
 	case json.RawMessage: // The encoder would parse it all again.
 		_, _ = w.Write(append(slices.Clip(v), '\n'))
 	case struct{}:
-		_, _ = io.WriteString(w, "{}\n")
+		_, _ = w.Write(nothing)
 	default:
 		_ = json.NewEncoder(w).Encode(v)
 	}
 }
 
-var jsonType = []string{"application/json"}
+var (
+	jsonType = []string{"application/json"}
+	nothing  = []byte("{}\n")
+)
+
+// texts are for bodies and answers. One that has just been used is still in the cache.
+var texts = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, 8<<10)) }}
+
+func borrowText() *bytes.Buffer { return texts.Get().(*bytes.Buffer) }
+
+func returnText(text *bytes.Buffer) {
+	text.Reset()
+	texts.Put(text)
+}
 
 func status(refusal *client.Error) int {
 	switch protocol.Refusal(refusal.Code) {
@@ -204,9 +225,10 @@ func (r *request) decode(into any) error {
 	return r.decodeUnless(into, func([]byte) error { return nil })
 }
 
-// decodeUnless gives refuse a look at the body before the cost of decoding it.
+// decodeUnless gives refuse a look at the body before the cost of decoding it. That must not keep it.
 func (r *request) decodeUnless(into any, refuse func(body []byte) error) error {
-	var body bytes.Buffer
+	body := borrowText()
+	defer returnText(body)
 	body.Grow(int(min(max(r.ContentLength, 0), usualBody)) + bytes.MinRead)
 	_, err := body.ReadFrom(http.MaxBytesReader(r.response, r.Body, maxBody))
 	if errors.Is(err, os.ErrDeadlineExceeded) { // It may be we who were slow.
@@ -235,7 +257,13 @@ func (r *request) decodeUnless(into any, refuse func(body []byte) error) error {
 // order reads an order, and charges for what is to be done with it.
 func (r *request) order(cost int) (o client.Order, err error) {
 	var body []byte
-	if err := r.decodeUnless(&o, func(read []byte) error { body = read; return nil }); err != nil {
+	keep := func(read []byte) error {
+		if bytes.Contains(read, []byte("returns")) || bytes.IndexByte(read, '\\') >= 0 {
+			body = bytes.Clone(read)
+		}
+		return nil
+	}
+	if err := r.decodeUnless(&o, keep); err != nil {
 		return o, err
 	}
 	if o.Returns != "" && noAmount(&o) && namesAmount(body) {

@@ -44,14 +44,13 @@ func (p pipes) Close() error { close(p.next); return nil }
 func TestARequestIsTimedAndItsAnswerIsNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &server{tokens: tokens{[]byte("secret")}, usage: newUsage(), conns: newConns(maxConns)}
-		web := webServer(t.Context(), s.serve(func(r *request) (any, error) {
+		web := s.webServer(s.serve(func(r *request) (any, error) {
 			_, err := r.order(0)
 			node.Sleep(r.Context(), time.Hour)
 			return "an hour later", cmp.Or(err, r.Context().Err())
 		}))
 		listener := pipes{next: make(chan net.Conn)}
-		go web.Serve(listener)
-		defer web.Close()
+		go web.Serve(t.Context(), listener)
 		post := func(token, body string) string {
 			ours, theirs := net.Pipe()
 			defer ours.Close()
