@@ -27,7 +27,8 @@ func (m *Market) takeLimits(p *Peer) {
 	// A feed changes its pairs' limits as often as their prices, and those can wait to be saved.
 	same := func(a, b protocol.Limit) bool { return a == b || a.Lasts != 0 && b.Lasts != 0 }
 	if was, next := p.limits, p.nextLimits; next != nil && (was == nil || was.Hold != next.Hold || !slices.EqualFunc(was.Pairs, next.Pairs, same)) {
-		m.keeper.relisted(p, true)
+		// In a large network each payment may wake a connector, and one write has the listings of thousands.
+		m.keeper.relisted(p, was != nil || p.kept)
 	}
 	p.limits, p.nextLimits = p.nextLimits, nil
 }
