@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
@@ -51,7 +52,18 @@ type item struct {
 }
 
 // A table is all the rows at one moment. Its clones share whatever neither has changed.
-type table struct{ byKey, byExpiry *btree.BTreeG[*item] }
+type table struct {
+	byKey, byExpiry *btree.BTreeG[*item]
+	// families counts the keys by how they begin. Each payment looks for several kinds of row that most wallets have none of.
+	families *[64]int32
+}
+
+func (t table) family(key string) *int32 {
+	var start [6]byte
+	copy(start[:], key)
+	mixed := (uint64(binary.LittleEndian.Uint32(start[:])) | uint64(binary.LittleEndian.Uint16(start[4:]))<<32) * 0x9e3779b97f4a7c15
+	return &t.families[mixed>>58]
+}
 
 func newTable() table {
 	const degree = 16
@@ -60,6 +72,7 @@ func newTable() table {
 		btree.NewG(degree, func(a, b *item) bool {
 			return cmp.Or(cmp.Compare(a.Expires, b.Expires), strings.Compare(a.Key, b.Key)) < 0
 		}),
+		new([64]int32),
 	}
 }
 
@@ -74,7 +87,7 @@ func tableOf(items []*item) table {
 }
 
 // clone counts as a change to t, so it must not run beside another clone.
-func (t table) clone() table { return table{t.byKey.Clone(), t.byExpiry.Clone()} }
+func (t table) clone() table { return table{t.byKey.Clone(), t.byExpiry.Clone(), new(*t.families)} }
 
 // remove returns the size of what it has removed.
 func (t table) remove(key string) int {
@@ -82,6 +95,7 @@ func (t table) remove(key string) int {
 	if !found {
 		return 0
 	}
+	*t.family(key)--
 	if old.Expires != 0 {
 		t.byExpiry.Delete(old)
 	}
@@ -91,6 +105,7 @@ func (t table) remove(key string) int {
 // add takes a row whose key the table lacks.
 func (t table) add(it *item) {
 	t.byKey.ReplaceOrInsert(it)
+	*t.family(it.Key)++
 	if it.Expires != 0 {
 		t.byExpiry.ReplaceOrInsert(it)
 	}
@@ -130,8 +145,11 @@ func (v View) Get(key string) (Row, bool) {
 }
 
 func (v View) stored(key string) (Row, bool) {
+	if *v.table.family(key) == 0 {
+		return Row{}, false
+	}
 	probe := probes.Get().(*item)
-	probe.Key = key
+	probe.Key = strings.Clone(key) // So the caller's can stay on its stack.
 	it, found := v.table.byKey.Get(probe)
 	if probes.Put(probe); !found {
 		return Row{}, false
