@@ -15,6 +15,9 @@ import (
 // changes once in each beat too, and so have no more to send the next ledger. Its own load says little of the network's,
 // so it takes the middle one of the beats that notaries have asked for. That is within the ledger's published bounds, whoever asks.
 
+// distant is a round trip that leaves payments no time to spare. A ledger with such a peer keeps no beat until the network needs the longest.
+const distant = 50 * time.Millisecond
+
 // loseBeat is for a member whose link has ended.
 func (l *leader) loseBeat(of string) {
 	if _, had := l.asked[of]; had {
@@ -31,10 +34,20 @@ func (l *leader) hearBeat(from *config.Member, every time.Duration) {
 	}
 }
 
+// tickBeat follows changes of distance, once a second.
+func (l *leader) tickBeat() {
+	if l.ticks%int(time.Second/TickEvery) == 0 {
+		l.setBeat()
+	}
+}
+
 func (l *leader) setBeat() {
 	var asked time.Duration
 	if all := slices.Sorted(maps.Values(l.asked)); len(all) > 0 {
 		asked = all[len(all)/2]
+	}
+	if asked < protocol.LongestBeat && l.lister.Meter.Farthest() >= distant {
+		asked = 0
 	}
 	every := protocol.BeatWithin(min(cmp.Or(l.setsBeat, asked), l.ledger.Bounds().LongestBeat()))
 	if every == l.beat.Every {

@@ -90,7 +90,6 @@ func newLeader(r *Replica) *leader {
 	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, watchers: newWatchers()}
 	_, l.reign = draw(r.seed, l.term)
 	l.absent, l.asked = map[string]int{}, map[string]time.Duration{}
-	l.setBeat()
 	l.waiting = map[protocol.PublicKey][]*caller{}
 	l.heads.told, l.witnesses = map[string]uint64{}, l.newWitnesses()
 	r.book.ClearMarks()
@@ -103,6 +102,7 @@ func newLeader(r *Replica) *leader {
 		l.lister.Meet(r.clock, r.directory, charter.Committee.Identities())
 	}
 	r.book.OnChange, r.book.OnCharter = l.changed, l.adopted
+	l.setBeat()
 	return l
 }
 
@@ -112,6 +112,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.ticks++
 		l.tickStreams()
 		l.tickHeads()
+		l.tickBeat()
 		l.reads.first.tick(l.ticks)
 		l.asker.Tick()
 		l.callAbsent()

@@ -34,6 +34,10 @@ const (
 // keepAlive finds a peer that lost power while the link was idle.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5}
 
+// seldom is for an end that only serves. Most links are between a wallet and a connector or a notary, and are idle, so that their probes would be a
+// third of a busy network's packets. The wallet's own end finds a peer that has gone, and a wallet that comes back replaces its link.
+var seldom = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute, Interval: time.Second, Count: 5}
+
 // Credentials prove possession of a key. There is no certificate authority: the key in the certificate is looked up in
 // the directory. The certificate may also carry the firm's entry, for a peer that has not heard of a change of key.
 type credentials struct {
@@ -203,6 +207,9 @@ func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave 
 	if _, waiting := m.arriving.LoadOrStore(arrival{member.Name, second}, true); waiting {
 		raw.Close()
 		return
+	}
+	if member.Role == config.Wallet && (m.role == config.Connector || m.role == config.Notary) {
+		_ = raw.(*net.TCPConn).SetKeepAliveConfig(seldom) // Otherwise it keeps the usual one.
 	}
 	c := m.newConn(member, true)
 	c.second, c.certificate = second, socket.ConnectionState().PeerCertificates[0]

@@ -153,6 +153,7 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 			n.stale.kept = m.Network.Signed
 		}
 	case node.Strain:
+		n.rounds.Strain(time.Duration(m))
 		for _, s := range n.seats {
 			s.fast.Strain(time.Duration(m))
 		}

@@ -108,7 +108,7 @@ func (o *Observer) Submit(now Time, from string, m *protocol.Submit, fast bool) 
 		sources: []Source{{from, Answers}}, at: o.member.Unread.arrival(m, now.Wall), queued: now.Wall,
 	}
 	answers, uniform := batch.Of(m)
-	o.member.Rounds.submits++
+	o.member.Rounds.submitted(len(m.Responses))
 	b.Answers, b.signed = answers, answers.Check() // Only the root that the member has computed itself is ever checked, or voted for.
 	if uniform {
 		o.member.Batches.Add(answers)

@@ -21,7 +21,11 @@ type traffic struct {
 func (w *traffic) run(perSecond float64, wallets int, d time.Duration) time.Duration {
 	for end := w.now.Add(d); w.now < end; w.now = w.now.Add(125 * time.Microsecond) {
 		if w.waiting += perSecond / 8000; w.Beat().Next(w.now) == w.now && w.waiting >= 1 {
-			w.submits += min(wallets, int(w.waiting))
+			for range min(wallets, int(w.waiting)) {
+				for each := int(w.waiting) / wallets; each >= 0; each -= protocol.MaxAnswers {
+					w.submitted(min(each, protocol.MaxAnswers))
+				}
+			}
 			w.took(w.now, int(w.waiting))
 			w.waiting -= float64(int(w.waiting))
 		}
@@ -67,5 +71,22 @@ func TestABeatThatIsSetIgnoresTheRate(t *testing.T) {
 	w := &traffic{now: 1e15, set: 60 * ms}
 	if quiet, busy := w.run(0, 40, 10*time.Second), w.run(5000, 40, time.Second); quiet != 50*ms || busy != 50*ms {
 		t.Errorf("the beat is %v and then %v", quiet, busy)
+	}
+}
+
+func TestAStarvedNetworkKeepsItsBeatThoughItPassesFewerPayments(t *testing.T) {
+	w := &traffic{now: 1e15}
+	w.run(2800, 40, time.Second)
+	w.Strain(2 * ms)
+	if got := w.run(400, 40, 20*time.Second); got != protocol.LongestBeat {
+		t.Errorf("the beat has fallen to %v", got)
+	}
+	w.Strain(0)
+	if first, last := w.run(400, 40, 4*time.Second), w.run(400, 40, 10*time.Second); first != 50*ms || last != 25*ms {
+		t.Errorf("once the strain has ended, the beat is %v and then %v", first, last)
+	}
+	w.Strain(2 * ms)
+	if got := w.run(4, 40, 10*time.Second); got != 0 {
+		t.Errorf("lone payments wait for a beat of %v", got)
 	}
 }
