@@ -39,8 +39,8 @@ func (c *Connector) admit(terms *protocol.Terms, ledger string, r liquidity.Requ
 	d := admission{liquidity.Decision{Share: protocol.MaxAmount}, refusal}
 	if refusal == protocol.OK {
 		a := c.accounts[ledger]
-		a.news.use(c.now, r.Origin)
 		d.Decision = a.pool.Admit(c.now, r, c.freeFor(a, terms.Mode))
+		a.news.use(c.now, r.Origin, d.Allotment != nil)
 		if d.Allotment != nil {
 			return d
 		}

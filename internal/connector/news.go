@@ -53,13 +53,15 @@ func (n *news) find(wallet string) *reader {
 	return nil
 }
 
-func (n *news) use(now protocol.Instant, wallet string) {
+func (n *news) use(now protocol.Instant, wallet string, admitted bool) {
 	if r := n.find(wallet); r != nil {
 		if now.Sub(r.used) > lately {
 			n.due = now
 		}
 		r.used = now
-		r.payments++
+		if admitted {
+			r.payments++
+		}
 	}
 }
 
@@ -118,7 +120,10 @@ func (c *Connector) tell(a *account, r *reader, free protocol.Amount) {
 	kept := room
 	kept.Room, kept.Capped = min(room.Room, r.told.Room), r.told.Capped
 	kept.Share, kept.Small, kept.Prompt = r.told.Share, r.told.Small, r.told.Prompt
-	if line.Any < kept.Share || line.Light < kept.Small || line.Prompt < kept.Prompt || kept.Room < r.told.Room {
+	// Most wallets use little of their lines, and the limits leave room for one of their payments beyond them.
+	stale := func(told, line protocol.Amount) bool { return line < told-told/3 }
+	if stale(kept.Share, line.Any) || stale(kept.Small, line.Light) || stale(kept.Prompt, line.Prompt) || kept.Room < r.told.Room ||
+		line.Light < kept.Small && kept.Small/8 < line.Held {
 		// What has begun to fall often goes on, so all are cut deep, but for one that the wallet needs.
 		deep := func(told, line protocol.Amount) protocol.Amount { return min(told, nearly(line/2)) }
 		kept.Share, kept.Prompt = deep(kept.Share, line.Any), deep(kept.Prompt, line.Prompt)
@@ -149,7 +154,7 @@ func (c *Connector) tell(a *account, r *reader, free protocol.Amount) {
 		r.rose, r.swung, r.payments = c.now, min(max(r.swung, c.now), c.now.Add(freeSwings*swingEvery)).Add(swingEvery), 0
 	}
 	if room.Share > 0 {
-		a.news.slack = min(a.news.slack, line.Any-room.Share*7/8)
+		a.news.slack = min(a.news.slack, line.Any-room.Share/2)
 	}
 	// The cap is told only while it is below the share.
 	if left < room.Share && room.Capped == 0 || left < room.Capped/2 {
