@@ -190,8 +190,7 @@ func (c *Client) History(ctx context.Context, account string, before uint64) (Hi
 // Statement writes, as CSV, an account's payments that ended from one time until
 // just before another. Either may be zero. After an error, what was written is incomplete.
 func (c *Client) Statement(ctx context.Context, account string, from, until time.Time, to io.Writer) error {
-	query := url.Values{"from": {from.Format(time.RFC3339Nano)}, "until": {until.Format(time.RFC3339Nano)}}
-	return c.download(ctx, accountPath(account)+"/statement", query, to)
+	return c.download(ctx, accountPath(account)+"/statement", between(from, until), to)
 }
 
 func (c *Client) download(ctx context.Context, path string, query url.Values, to io.Writer) error {

@@ -151,6 +151,8 @@ type Payment struct {
 	Hops    []Hop           `json:"hops,omitempty"`
 	Failure *Error          `json:"failure,omitempty"`
 	Receipt json.RawMessage `json:"receipt,omitempty"` // If paid. "relay verify" checks it.
+	// Timeline is only in a trace.
+	Timeline *Timeline `json:"timeline,omitempty"`
 
 	// These pass only between the parts of a wallet, and are zero for a client.
 	OrderTag uint64 `json:"-"` // The same for every incoming payment that one order makes.
@@ -162,6 +164,8 @@ type Error struct {
 	Code    string `json:"code"` // Stable, such as "no_liquidity".
 	Message string `json:"message"`
 	By      string `json:"by,omitempty"` // The member that refused or stalled, if known.
+	// Reason is the word that a provider's screening has given for not_approved, such as "daily_limit".
+	Reason string `json:"reason,omitempty"`
 	// RetryAfterMS, if set, says that the request had no effect, and when to repeat it. An order's key is then still free.
 	RetryAfterMS int64 `json:"retry_after_ms,omitempty"`
 }

@@ -6,6 +6,7 @@ package banking
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.com/relay/client"
@@ -58,10 +59,25 @@ type Call struct {
 	Fee     int64          `json:"fee,omitempty"`     // The part of a commit's amount that went to the bank's own fees.
 	Returns string         `json:"returns,omitempty"` // The payment that this one sends back.
 	Parties client.Parties `json:"parties,omitempty"` // In a reserve or a screening.
+	// Route is the way that an outgoing payment is to take, if the wallet has screen = true. It is screened again before it takes another.
+	Route *Route `json:"route,omitempty"`
+	// Cash marks the screening of a deposit, which is incoming, or of a withdrawal. Its counterparty is the provider's float.
+	Cash bool `json:"cash,omitempty"`
 
 	// Cursor is a commit's place in the ledger's history, if the wallet knows it. A payment that a restore loses and gets back
 	// is committed again with a greater one. So a core that keeps each ID's greatest can list those that are lost for good.
 	Cursor uint64 `json:"cursor,omitempty"`
+}
+
+// A Route has the sender's ledger first and the receiver's last, and the connector between each two.
+type Route struct {
+	Ledgers    []string `json:"ledgers"`
+	Connectors []string `json:"connectors"`
+}
+
+// Equal reports whether two are the same.
+func (r *Route) Equal(other *Route) bool {
+	return slices.Equal(r.Ledgers, other.Ledgers) && slices.Equal(r.Connectors, other.Connectors)
 }
 
 // Check says what is wrong with a call that no wallet would send.
@@ -108,6 +124,12 @@ type Answer struct {
 	Reserved  int64  `json:"reserved,omitempty"`
 	Name      string `json:"name,omitempty"`   // For a look-up: its holder's, against which senders' are checked.
 	Mirror    int64  `json:"mirror,omitempty"` // For a look-up of Pool: all that has been committed as incoming, less all as outgoing.
+
+	// Reason, beside the refusal of an outgoing payment or of cash, is shown to the customer. It is up to 64 letters, digits, - and _.
+	Reason string `json:"reason,omitempty"`
+	// Parties, beside a yes to an outgoing payment, is the provider's verified data about the sender: an object of up to
+	// 1,024 bytes with a member "originator". Its members replace any of the same names in the payment's party data.
+	Parties client.Parties `json:"parties,omitempty"`
 }
 
 // A Reservation is an ID that has been reserved, and neither committed nor released.

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"encoding/json"
+
 	"example.com/relay/client"
 	out "example.com/relay/internal/text/jsonout"
 )
@@ -57,10 +59,15 @@ func appendPayment(text []byte, p *client.Payment) []byte {
 	if f := p.Failure; f != nil {
 		text = out.String(text, `,"failure":{"code":`, f.Code)
 		text = out.String(text, `,"message":`, f.Message)
-		text = append(out.SomeInt(out.SomeString(text, `,"by":`, f.By), `,"retry_after_ms":`, f.RetryAfterMS), '}')
+		text = out.SomeString(text, `,"by":`, f.By)
+		text = append(out.SomeInt(out.SomeString(text, `,"reason":`, f.Reason), `,"retry_after_ms":`, f.RetryAfterMS), '}')
 	}
 	if len(p.Receipt) > 0 {
 		text = append(append(text, `,"receipt":`...), p.Receipt...)
+	}
+	if p.Timeline != nil {
+		timeline, _ := json.Marshal(p.Timeline) // Its times are the wallet's own.
+		text = append(append(text, `,"timeline":`...), timeline...)
 	}
 	return append(text, '}')
 }

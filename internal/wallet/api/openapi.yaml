@@ -728,6 +728,20 @@ components:
         hops: {type: array, items: {$ref: "#/components/schemas/Hop"}}
         failure: {$ref: "#/components/schemas/Error"}
         receipt: {$ref: "#/components/schemas/Receipt"}
+        timeline: {$ref: "#/components/schemas/Timeline"}
+    Timeline:
+      type: object
+      description: Only in a trace. It has the time that no ledger saw.
+      properties:
+        ordered: {type: string, format: date-time, description: "When the wallet took the order, if that is known."}
+        waits: {type: array, items: {$ref: "#/components/schemas/Wait"}, description: "The wallet keeps these in memory, for its latest few thousand payments that have had any."}
+    Wait:
+      type: object
+      properties:
+        for: {type: string, description: In words.}
+        by: {type: string, description: "Who was awaited, if that is known."}
+        from: {type: string, format: date-time}
+        until: {type: string, format: date-time, description: Absent while it lasts.}
     Receipt:
       type: object
       description: Checked offline by "relay verify". docs/protocol.md specifies it.
@@ -856,6 +870,7 @@ components:
         code: {$ref: "#/components/schemas/Code"}
         message: {type: string}
         by: {type: string, description: "The member that refused, stalled or did not answer. If there are several, this is the first, and the message names the others."}
+        reason: {type: string, description: "With not_approved, the word that the provider's screening has given, if any, such as daily_limit."}
         retry_after_ms: {type: integer, description: "Comes with busy when there was no room for an order or a read. The call had no effect, and may be repeated after so long. If a whole call is refused, the header Retry-After says the same in seconds."}
     Code:
       type: string
@@ -903,7 +918,7 @@ components:
         - {const: close_match, description: "The account's name is close to that, and not the same."}
         - {const: no_name, description: "The receiver's provider has no name to compare."}
         # Of the route.
-        - {const: no_route, description: "No chain of connectors joins the two ledgers in this mode."}
+        - {const: no_route, description: "No chain of connectors joins the two ledgers in this mode, among those that the provider and the connectors allow."}
         - {const: no_committee, description: "No route's parties trust enough of the same notaries."}
         - {const: no_charter, description: "No committee of notaries is running whose charter covers the deadline."}
         - {const: untrusted_committee, description: "A party does not trust the committee."}
@@ -923,6 +938,8 @@ components:
         - {const: deadline_passed, description: "The receiver did not sign in time, and was not paid."}
         - {const: expired, description: "The deadline passed before any money was locked."}
         # Of a bank's core.
+        - {const: no_originator, description: "The provider has no verified data about the sender, and requires it."}
+        - {const: parties_too_long, description: "The order's parties and the provider's data about the sender have over 2,048 bytes together."}
         - {const: not_approved, description: "The sender's provider has not approved the payment."}
         - {const: pool_short, description: "The sender's bank has too little money in its pooled account."}
         # After a ledger is restored from a backup.

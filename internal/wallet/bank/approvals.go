@@ -114,6 +114,9 @@ func screened(a banking.Answer, no protocol.Refusal) protocol.Refusal {
 func (d *Desk) approve(a wallet.Approval) {
 	q := &question{approval: &a, giveUp: time.Now().Add(patience)}
 	q.answer = func(got banking.Answer) {
+		if a.Explain != nil {
+			got = explain(got, a.Explain)
+		}
 		if q.call.Do == banking.Screen {
 			a.Decide(screened(got, customer.NotApproved))
 		} else {

@@ -53,7 +53,7 @@ func (d *Desk) reserve(a *wallet.Approval) banking.Call {
 		return banking.Call{
 			Do: banking.Reserve, Account: account, ID: orderID(o.Sender, o.Key), Amount: max(o.MaxCost, o.Send),
 			Counterparty: o.Receiver, Memo: text(o.Memo), Key: text(o.Key), Ticket: ticket{Order: o}.String(),
-			Returns: o.Returns, Parties: o.Parties,
+			Returns: o.Returns, Parties: client.Parties(a.Parties), Route: a.Route,
 		}
 	}
 	p := a.Offer
@@ -67,7 +67,7 @@ func (d *Desk) reserve(a *wallet.Approval) banking.Call {
 // vet is a reserve for a pooled account, and for any other only a screening.
 func (d *Desk) vet(a *wallet.Approval) banking.Call {
 	call := d.reserve(a)
-	if !d.pool.Has(call.Account) {
+	if !d.pool.Has(call.Account) || a.OnlyScreen {
 		call.Do, call.ID, call.Ticket = banking.Screen, "", ""
 	}
 	return call

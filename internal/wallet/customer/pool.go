@@ -2,6 +2,7 @@ package customer
 
 import (
 	"example.com/relay/client"
+	"example.com/relay/client/banking"
 	"example.com/relay/protocol"
 )
 
@@ -14,7 +15,13 @@ type Approval struct {
 	Offer   *client.Payment
 	Escrow  protocol.EscrowID
 	Cursor  uint64 // The escrow's.
-	Parties string
+	Parties string // With whatever the provider has attached.
+
+	// These are for an outgoing payment. One whose route has changed is only screened, since its money has been reserved already.
+	Route      *banking.Route
+	OnlyScreen bool
+	// Explain, unless nil, is given the core's reason for a no, and its data about the sender, before Decide is called.
+	Explain func(reason, originator string)
 
 	Decide func(protocol.Refusal)
 }

@@ -30,6 +30,10 @@ func RefusalOf(err error) protocol.Refusal {
 // Explain puts a refusal in plain words. by is who refused, and may be empty, or several names that Several has joined.
 func Explain(refusal protocol.Refusal, by string) *client.Error {
 	words := explanations[refusal]
+	by, reason := cutReason(by)
+	if reason != "" {
+		words += " (" + reason + ")"
+	}
 	first, _, several := strings.Cut(by, separator)
 	switch {
 	case refusal == protocol.Unavailable && several:
@@ -41,7 +45,7 @@ func Explain(refusal protocol.Refusal, by string) *client.Error {
 	case refusal == protocol.Stalled:
 		words = "the receiver may have been paid, but no signature came back in time: ask it before you pay again"
 	}
-	return &client.Error{Code: string(refusal), Message: cmp.Or(words, "refused"), By: first}
+	return &client.Error{Code: string(refusal), Message: cmp.Or(words, "refused"), By: first, Reason: reason}
 }
 
 const separator = ", " // No name has one.
@@ -72,7 +76,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.NotFound:           "there is no such payment",
 	protocol.KeyReused:          "this key was already used for a different order",
 	protocol.InsufficientFunds:  "the sender's balance is too low",
-	protocol.AccountFrozen:      "the account is frozen, and only its provider can lift that",
+	protocol.AccountFrozen:      "the account is frozen, and only its provider or its ledger's operator can lift that, whichever froze it",
 	Halted:                      "was restored from a backup while the order was under way",
 	KeyAhead:                    "the key is a UUIDv7 whose time is over 5 minutes ahead: correct the clock that made it, and use a new key",
 	ClocksDiffer:                "has a clock that differs from the ledgers' time",
@@ -92,7 +96,9 @@ var explanations = map[protocol.Refusal]string{
 	AlreadyEnded:                "an order with this key ended unpaid, and a restore of the ledger has lost the reason: use a new key to try again",
 	PossibleRepeat:              "the reason is lost, and may be that the receiver's bank had posted this order before a restore: ask the receiver before you pay again",
 	PoolShort:                   "the sender's bank has too little money in its pooled account",
-	protocol.NoRoute:            "no chain of connectors joins the two ledgers in this mode",
+	protocol.NoRoute:            "no chain of connectors joins the two ledgers in this mode, among those that the provider and the connectors allow",
+	NoOriginator:                "the provider has no verified data about the sender, and sends no payment without it",
+	PartiesTooLong:              "the order's parties are too long to go with the provider's data about the sender: send at most 1,024 bytes",
 	protocol.BadAmount:          "the amount is too large: on every route it would cost more than one payment can move",
 	protocol.NoCommittee:        "no route's parties trust enough of the same notaries",
 	protocol.TooExpensive:       "every route costs more than max_cost",

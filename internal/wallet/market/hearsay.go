@@ -47,7 +47,9 @@ func (h *hearing) allow(firms int) {
 }
 
 // awaited reports whether a connector's prices may be yet to come.
-func (m *Market) awaited(p *Peer) bool { return p.Role == config.Connector && m.unsure(p) }
+func (m *Market) awaited(p *Peer) bool {
+	return p.Role == config.Connector && m.unsure(p) && m.allows(p)
+}
 
 // unsure reports whether we may soon hear of a listing of the peer's, or of a later one than an old one that we were shown.
 func (m *Market) unsure(p *Peer) bool {

@@ -30,7 +30,8 @@ func (m *Market) takeLimits(p *Peer) {
 		// In a large network each payment may wake a connector, and one write has the listings of thousands.
 		m.keeper.relisted(p, was != nil || p.kept)
 	}
-	p.limits, p.nextLimits = p.nextLimits, nil
+	m.setLimits(p, p.nextLimits)
+	p.nextLimits = nil
 }
 
 // binding returns the limits to go by, or nil. Those of a connector that sleeps may have risen, and a quote that they refused would not wake it.

@@ -111,7 +111,7 @@ func (m *Market) adoptUnder(p *Peer, l *protocol.Listing, from string, good func
 	h.Listing.Trust = m.listings.shared(l.Trust)
 	p.listing, p.signer, p.club = &h.Listing, signer, route.ClubOf(l.Trust, m.listing.Trust.Notaries)
 	if from != "" && !p.linked {
-		p.limits = nil
+		m.setLimits(p, nil)
 	}
 	if m.peers[p.Name] != p {
 		return true // It has left while this waited its turn.

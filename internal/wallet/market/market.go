@@ -20,6 +20,8 @@ import (
 
 // A Market is what a wallet knows of the other firms.
 type Market struct {
+	lists counterparties
+
 	config  *config.Node
 	home    *config.Ledger
 	out     *node.Outbox
@@ -263,6 +265,7 @@ func (m *Market) survey() {
 
 // graph has an edge for each pair that a connector lists.
 func (m *Market) graph() *route.Graph[*Peer] {
+	m.followLists()
 	if h := &m.hearing; h.redraw != 0 && (m.edges == nil || m.now.Sub(h.redraw).Abs() >= m.redrawWait()) {
 		m.edges, h.redraw = nil, 0
 	}
@@ -277,7 +280,7 @@ func (m *Market) graph() *route.Graph[*Peer] {
 			continue
 		}
 		for _, pair := range p.listing.Pairs {
-			if m.joins(&pair) && 0 <= pair.Gap && pair.Gap <= config.LongestLock {
+			if m.joins(&pair) && m.admits(p, &pair) && 0 <= pair.Gap && pair.Gap <= config.LongestLock {
 				g.Add(route.Edge[*Peer]{Connector: p, Pair: pair, Club: p.club, Delay: m.crossing(p.Name, &pair)})
 			}
 		}

@@ -181,7 +181,7 @@ type search struct {
 
 func (m *Market) newSearch(o *Order, mode protocol.Mode, usable Filter) search {
 	return search{m, o, mode, m.WalletOf(o.Receiver.Ledger), route.Query[*Peer]{
-		From: m.home.ID, To: o.Receiver.Ledger, Amount: o.Amount, MaxHops: config.MaxRoute, Usable: usable,
+		From: m.home.ID, To: o.Receiver.Ledger, Amount: o.Amount, MaxHops: config.MaxRoute, Usable: avoidingOwners(o, usable),
 	}}
 }
 
@@ -289,5 +289,5 @@ func (m *Market) Hops(p *Plan, o *Order, mode protocol.Mode, deadline protocol.I
 // Allowed reports whether an old plan still keeps to its order. The receiver's ledger may since have left, or published longer bounds.
 func (m *Market) Allowed(p *Plan, o *Order, mode protocol.Mode) bool {
 	const deadline = 0
-	return m.WalletOf(o.Receiver.Ledger) != nil && m.Hops(p, o, mode, deadline)[0].Expiry.Sub(deadline) <= o.MaxLock
+	return m.WalletOf(o.Receiver.Ledger) != nil && m.Permits(p) && m.Hops(p, o, mode, deadline)[0].Expiry.Sub(deadline) <= o.MaxLock
 }

@@ -70,9 +70,42 @@ func (d *Deal) Code(c *wire.Coder) { c.Fields(&d.Tariff, &d.Original, &d.Sealed)
 type Private struct {
 	Parties *protocol.Parties
 	Name    string // The receiver's.
+	Attachment
+}
+
+// An Attachment says how a provider has changed the party data that its customer gave. It is zero if it has not.
+type Attachment struct {
+	Members   []string // The names of the provider's.
+	Displaced string   // An object of the customer's that they replaced. Empty if the customer gave no data.
 }
 
 func (p *Private) Code(c *wire.Coder) { c.Fields(wire.Optional(&p.Parties), &p.Name) }
+
+// attached is how one with an Attachment is written.
+type attached Private
+
+func (p *attached) Code(c *wire.Coder) {
+	c.Fields(wire.Optional(&p.Parties), &p.Name, &p.Members, &p.Displaced)
+}
+
+// Bytes is its encoding.
+func (p *Private) Bytes() []byte {
+	if p.Members != nil {
+		return wire.Encode((*attached)(p))
+	}
+	return wire.Encode(p)
+}
+
+// ReadPrivate reports false if the bytes are not one.
+func ReadPrivate(data []byte) (p Private, ok bool) {
+	ok = wire.Decode(data, &p) == nil || wire.Decode(data, (*attached)(&p)) == nil
+	return p, ok
+}
+
+// HasPrivate reports whether the order has a private part, which is its customer's or its provider's.
+func (n *Note) HasPrivate() bool {
+	return n.Deal != nil && len(n.Deal.Sealed) > 0 || n.Order.Options().Private != protocol.Hash{}
+}
 
 // Dealt returns the note's deal, or zeros.
 func (n *Note) Dealt() Deal {
@@ -118,6 +151,7 @@ type extras struct {
 func init() {
 	wire.Stored[extras]("extras of a wallet note", 1)
 	wire.Stored[Private]("private part of an order", 1)
+	wire.Stored[attached]("private part of an order, with its provider's data", 2) // Its version tells it from a plain one.
 }
 
 func (x *extras) Code(c *wire.Coder) { c.Fields(&x.Options, &x.Deal) }
@@ -128,7 +162,9 @@ func extrasOf(n *Note, stub bool) []byte {
 		return nil
 	}
 	x := &extras{n.Order.Options(), n.Dealt()}
-	if stub {
+	if stub && len(x.Sealed) > 0 && x.Private == (protocol.Hash{}) {
+		x.Sealed = []byte{0} // Nothing else would show that the provider's data is lost, and the next attempt would go without it.
+	} else if stub {
 		x.Sealed = nil
 	} else if x.Pledged != "" && len(x.Pledged) <= maxBareID {
 		x.Quote = x.Pledged

@@ -17,7 +17,9 @@ const (
 	noCheck       check = iota
 	checkQuote          // That it is ours, and has not expired.
 	checkOriginal       // That the sender has been paid what it returns.
+	checkSender         // That its provider's data about the sender fits.
 	checkCore           // That its provider agrees. Our ledger would let a pooled account spend the whole pool, so a core reserves for all its attempts.
+	checkIdentity       // That it has such data by now, if its provider requires that.
 	checkReceiver       // That the receiver's provider agrees, and has the same name for it.
 	checked
 )
@@ -27,7 +29,7 @@ const confirmTime = 4 * time.Second
 
 // start sets an order going from its first slot.
 func (s *Sender) start(p *payment) {
-	if p.Order.Plain() && !s.home.Vets(p.Order.Sender) && !s.market.WalletOf(p.Order.Receiver.Ledger).WantsConfirm() {
+	if p.Order.Plain() && !s.home.Vets(p.Order.Sender) && !s.identifies() && !s.market.WalletOf(p.Order.Receiver.Ledger).WantsConfirm() {
 		s.admit(p)
 		return
 	}
@@ -43,14 +45,18 @@ func (s *Sender) runCheck(p *payment) {
 		s.afterCheck(t, failure{Refusal: s.honours(o)})
 	case p.check == checkOriginal && options.Returns != protocol.PaymentID{}:
 		s.Originals(o.Sender, options.Returns, 0, func(received customer.Received, refusal protocol.Refusal) { s.originalRead(t, received, refusal) })
+	case p.check == checkSender && s.identifies():
+		s.afterCheck(t, s.identify(p))
+	case p.check == checkIdentity:
+		s.afterCheck(t, s.identified(p))
 	case p.check == checkCore && s.home.Vets(o.Sender):
 		era := s.home.Era()
-		s.out.Notify(customer.Approval{Order: s.asOrdered(&p.note), Decide: func(refusal protocol.Refusal) {
-			if refusal == protocol.OK && s.home.InPool(o.Sender) && options.Returns == (protocol.PaymentID{}) {
+		s.askCore(p, s.likelyRoute(p), false, func(why failure) {
+			if why.Refusal == protocol.OK && s.home.InPool(o.Sender) && options.Returns == (protocol.PaymentID{}) {
 				p.cleared = era // What is reserved has not ended, so it needs no inquest.
 			}
-			s.afterCheck(t, failure{refusal, customer.CoreOf(s.home.Ledger.ID)})
-		}})
+			s.afterCheck(t, why)
+		})
 	case p.check == checkReceiver:
 		s.confirm(p)
 	case p.check == checked:
@@ -121,6 +127,7 @@ func (s *Sender) confirm(p *payment) {
 			}
 		}
 		s.out.Send(receiver.Name, m)
+		s.beginWait(p, wait{what: "the approval of the receiver's provider", why: failure{By: receiver.Name}})
 		s.after(confirmTime+s.market.RoundTrip(receiver), p)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/notes"
+	"example.com/relay/internal/wallet/policy"
 	"example.com/relay/protocol"
 )
 
@@ -112,22 +113,24 @@ func (s *Sender) asOrdered(n *note) *client.Order {
 	if options.FixedSend {
 		in.Send, in.MinAmount, in.MaxCost, in.Amount = in.MaxCost, in.Amount, 0, 0
 	}
-	if private.Parties != nil {
-		in.Parties = client.Parties(private.Parties.Data)
-	}
+	in.Parties = client.Parties(policy.Ordered(&private))
 	return in
 }
 
 // Parties reads an outgoing payment's party data.
 func (s *Sender) Parties(sender, key string, done customer.Answer[*protocol.Parties]) {
 	s.findOfAnyHolder(sender, key, func(_ client.Payment, refusal *client.Error) { done(nil, refusal) }, func(_ *protocol.Escrow, n *note) {
-		switch private, whole := s.scribe.Private(n); {
-		case !whole:
-			done(nil, customer.PartiesLost)
-		case private.Parties == nil:
-			done(nil, customer.NoParties)
-		default:
-			done(private.Parties, nil)
-		}
+		done(s.partiesOf(n))
 	})
+}
+
+func (s *Sender) partiesOf(n *note) (*protocol.Parties, *client.Error) {
+	switch private, whole := s.scribe.Private(n); {
+	case !whole:
+		return nil, customer.PartiesLost
+	case private.Parties == nil:
+		return nil, customer.NoParties
+	default:
+		return private.Parties, nil
+	}
 }

@@ -61,6 +61,7 @@ func (s *Sender) pause(p *payment, why failure) {
 		return
 	}
 	s.enter(p, pausing)
+	s.beginWait(p, wait{what: "a route that is free", why: why})
 	s.gate.Park(&p.place) // Or a few accounts that pay a wallet which is down could hold all the credits.
 	p.forget(full | away)
 	s.endHesitations()

@@ -3,6 +3,7 @@ package send
 import (
 	"slices"
 
+	"example.com/relay/client/banking"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
@@ -48,6 +49,8 @@ type payment struct {
 	obstacles   obstacles
 	hindered    []*market.Peer // Connectors that a ledger's break kept from an attempt.
 	screened    bool           // Its receiver's wallet has agreed to a Confirm.
+
+	screenedRoutes []*banking.Route // Those to which its provider's core has agreed.
 
 	// These count changes of slot, hops or terms, and entries into a stage, for tickets.
 	attempts, visits uint32

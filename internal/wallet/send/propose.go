@@ -116,7 +116,9 @@ func (s *Sender) propose(p *payment) {
 	}
 	s.market.Use(plan) // Even if a surer one is taken, or the cheapest would sleep for ever.
 	s.market.Sound(plan, p.Mode)
-	plan = s.surer(p, plan)
+	if plan = s.surer(p, plan); s.screenRoute(p, plan) {
+		return
+	}
 	s.market.Use(plan)
 	details, terms := s.draft(p, plan)
 	doubtful := s.doubtful(p, plan)

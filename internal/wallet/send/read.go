@@ -84,8 +84,10 @@ type trace struct {
 // Like Payment, it waits for an order that our ledger does not have yet.
 func (s *Sender) Trace(gone customer.Gone, sender, key string, done customer.Answer[client.Payment]) {
 	saved := func(none client.Payment, refusal *client.Error) {
-		if refusal != nil || none.ID == "" && none.State == client.Pending {
-			done(none, refusal) // An order that is only kept has no hops to ask about.
+		if refusal != nil {
+			done(none, refusal)
+		} else if none.ID == "" && none.State == client.Pending {
+			done(s.withTimeline(none, nil), nil) // An order that is only kept has no hops to ask about.
 		} else {
 			s.Trace(gone, sender, key, done)
 		}
@@ -99,7 +101,7 @@ func (s *Sender) Trace(gone customer.Gone, sender, key string, done customer.Ans
 		}
 	}
 	s.find(sender, key, failed, func(e *protocol.Escrow, n *note) {
-		view := s.outgoing(e, n)
+		view := s.withTimeline(s.outgoing(e, n), n)
 		if len(view.Hops) == 0 {
 			done(view, nil)
 			return

@@ -55,7 +55,7 @@ func (s *Sender) sealed(request *preparation) {
 		p.how, p.Early = market.HopByHop, 0
 		a = s.attempt(p, a.Terms)
 	}
-	if a == nil { // Somebody has left the directory since it agreed.
+	if a == nil || !s.market.Permits(p.plan) { // Somebody has left the directory, or the provider's lists, since it agreed.
 		p.freeLines()
 		p.cover(0)
 		s.propose(p)

@@ -20,6 +20,7 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/notes"
+	"example.com/relay/internal/wallet/policy"
 	"example.com/relay/internal/wallet/receipt"
 	"example.com/relay/internal/wallet/send/letters"
 	"example.com/relay/internal/wallet/state"
@@ -68,6 +69,8 @@ type Sender struct {
 	inquiries inquiries
 	wakings   []waking
 	fees      fees.Schedule
+	policy    policy.Follower
+	timelines flow.Recent[paymentKey, *timeline]
 	timers    node.Timers[timer]
 	woken     flow.Queue[timer] // Those that have fallen due, by sender.
 	traces    node.Timers[*trace]
@@ -99,6 +102,8 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 		appeals:   newAppeals(),
 		gate:      admission.New[*payment](), shares: newShares(), counts: newCounts(),
 	}
+	s.policy.Rows = rows
+	m.Follow(s.policy.Policy)
 	s.tidy = s.mark(0)
 	s.sealing.init(letters.New(c, home.Ledger.ID))
 	s.busy = failure{protocol.Busy, c.Name}.again()

@@ -65,6 +65,9 @@ func (s *Sender) enter(p *payment, next stage) {
 	if successors[p.stage]>>next&1 == 0 {
 		panic(fmt.Sprintf("the payment in slot %+v goes from %v to %v", p.slot, p.stage, next))
 	}
+	if (1<<p.stage|1<<next)&delaying != 0 {
+		s.noteWait(p, next)
+	}
 	if p.stage == waiting {
 		s.shares.waiting[p.prompt].Free(p.Order.Sender, 1)
 	}

@@ -46,6 +46,7 @@ var kinds = []kind{
 	{prefix: "choices/default", restore: suspended}, // Each load sets it by the configuration, so a thief's does not last.
 	{prefix: "fees", theft: suspended},              // The provider repeats lost changes of these two during the halt.
 	{prefix: "names/", theft: suspended, vouchedAs: Names},
+	{prefix: "originator/", theft: suspended, vouchedAs: Names},
 	{prefix: "orders/", restore: suspended, theft: suspended}, // One goes on only if the ledger has its escrow.
 	{prefix: "op/grant/", restore: suspended, theft: suspended},
 	{prefix: "op/keys/", restore: suspended, theft: suspended},
@@ -75,6 +76,8 @@ var kinds = []kind{
 	{prefix: "bank/prefix/"},
 	{prefix: "offers have tickets"},
 	{prefix: "op/recount/"},
+	// A thief could as well delete the provider's lists, and the provider repeats their lost changes during the halt.
+	{prefix: "policy"},
 	// No answer is ever changed, and a thief could sign for those offers itself.
 	{prefix: "answers/"},
 	// Indexes, which lead only to records that have fates of their own.

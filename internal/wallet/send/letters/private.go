@@ -3,7 +3,6 @@ package letters
 import (
 	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // labelOf stands where a stub has its payment's ID, since an order's private part is the same in every attempt.
@@ -14,26 +13,24 @@ func labelOf(o *notes.Order) protocol.Binding {
 // SealPrivate keeps an order's private part from our ledger, as a stub is kept from connectors.
 func (s *Scribe) SealPrivate(now protocol.Instant, o *notes.Order, private *notes.Private) []byte {
 	s.stubs.use(s.config, s.config.Writer(now))
-	return s.stubs.key.Seal(nil, wire.Encode(private), labelOf(o))
+	return s.stubs.key.Seal(nil, private.Bytes(), labelOf(o))
 }
 
 // Private opens that. It reports false if the order has one and we have lost it, with our keys or in a restore.
 func (s *Scribe) Private(n *notes.Note) (_ notes.Private, whole bool) {
-	if n.Order.Options().Private == (protocol.Hash{}) {
+	if !n.HasPrivate() {
 		return notes.Private{}, true
 	}
 	if clear := n.Dealt().Clear; clear != nil {
 		return *clear, true
 	}
-	private := new(notes.Private)
 	plain, _ := s.open(n.Dealt().Sealed, labelOf(&n.Order))
-	whole = plain != nil && wire.Decode(plain, private) == nil
-	return *private, whole
+	return notes.ReadPrivate(plain)
 }
 
 // Annex is for the receiver's letter, and is nil for most orders. It reports false if we have lost any of it.
 func (s *Scribe) Annex(n *notes.Note) (_ *protocol.Annex, whole bool) {
-	if n.Order.Plain() {
+	if n.Order.Plain() && !n.HasPrivate() {
 		return nil, true
 	}
 	private, whole := s.Private(n)

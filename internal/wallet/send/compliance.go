@@ -1,0 +1,137 @@
+package send
+
+import (
+	"slices"
+
+	"example.com/relay/client"
+	"example.com/relay/client/banking"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/policy"
+	"example.com/relay/protocol"
+)
+
+// This file is what a provider's policy adds to an order: its own word on who the sender is, and its screening of the route.
+
+// identifies reports whether any order may need the provider's data about its sender.
+func (s *Sender) identifies() bool {
+	p := s.policy.Policy()
+	return p != nil && (p.Identifies || p.Requires)
+}
+
+// identify attaches what the rows have. The data is then in the order's note, so every attempt has the same, whichever process makes it.
+func (s *Sender) identify(p *payment) failure {
+	switch originator, withheld := policy.Originator(s.rows.Peek(), p.Order.Sender); {
+	case withheld:
+		return failure{customer.NoOriginator, s.config.Name}
+	case originator != "":
+		return s.attach(p, originator)
+	}
+	return failure{}
+}
+
+// identified follows the core's turn to give such data.
+func (s *Sender) identified(p *payment) failure {
+	if rules := s.policy.Policy(); rules == nil || !rules.Requires {
+		return failure{}
+	}
+	if private, _ := s.scribe.Private(&p.note); private.Members == nil {
+		return failure{customer.NoOriginator, s.config.Name}
+	}
+	return failure{}
+}
+
+func (s *Sender) attach(p *payment, originator string) failure {
+	private, whole := s.scribe.Private(&p.note)
+	if !whole {
+		return failure{} // It can make no attempt.
+	}
+	data, attachment, fits := policy.Attach(policy.Ordered(&private), originator)
+	if !fits {
+		return failure{customer.PartiesTooLong, s.config.Name}
+	}
+	deal := p.Dealt()
+	private.Attachment = attachment
+	private.Parties = &protocol.Parties{Salt: s.config.Key.Secret("salt of attached party data", &p.Order.Sender, &p.Order.Key, &data), Data: data}
+	deal.Clear, deal.Sealed = &private, s.scribe.SealPrivate(s.now, &p.Order, &private)
+	p.Deal = &deal
+	return failure{}
+}
+
+// askCore puts an order to its provider's core, with a route if that screens. done is not called if the payment has moved on.
+func (s *Sender) askCore(p *payment, route *banking.Route, again bool, done func(failure)) {
+	t, asked := p.ticket(), customer.Approval{Order: s.asOrdered(&p.note), Route: route, OnlyScreen: again}
+	if private, _ := s.scribe.Private(&p.note); private.Parties != nil {
+		asked.Parties = private.Parties.Data
+	}
+	var reason, originator string
+	asked.Explain = func(why, sender string) { reason, originator = why, sender }
+	asked.Decide = func(refusal protocol.Refusal) {
+		why := failure{refusal, customer.WithReason(customer.CoreOf(s.home.Ledger.ID), reason)}
+		if t.stale() {
+			return
+		}
+		if refusal == protocol.OK && route != nil {
+			p.screenedRoutes = append(p.screenedRoutes, route)
+		}
+		if refusal == protocol.OK && originator != "" && !again {
+			why = s.attach(p, originator)
+		}
+		done(why)
+	}
+	s.out.Notify(asked)
+}
+
+// likelyRoute is nil unless the core screens, and the order has a route at today's prices.
+func (s *Sender) likelyRoute(p *payment) *banking.Route {
+	if !s.home.Screens {
+		return nil
+	}
+	_, plan, _ := s.market.Price(limits(&p.note), p.Deadline)
+	if plan == nil {
+		return nil
+	}
+	return s.routeFor(plan)
+}
+
+func (s *Sender) routeFor(plan *market.Plan) *banking.Route {
+	route := &banking.Route{Ledgers: []string{s.home.Ledger.ID}, Connectors: []string{}}
+	for _, e := range plan.Edges {
+		route.Ledgers, route.Connectors = append(route.Ledgers, e.Pair.To), append(route.Connectors, e.Connector.Name)
+	}
+	return route
+}
+
+// screenRoute reports whether a payment must wait before it takes a route that the core has not seen. A no ends the payment.
+func (s *Sender) screenRoute(p *payment, plan *market.Plan) bool {
+	if !s.home.Screens || len(plan.Edges) == 0 {
+		return false
+	}
+	route := s.routeFor(plan)
+	if slices.ContainsFunc(p.screenedRoutes, route.Equal) {
+		return false
+	}
+	s.release(p, nil)
+	s.giveUpTurn(p)
+	s.enter(p, pausing)
+	s.gate.Park(&p.place)
+	s.beginWait(p, wait{what: "the screening of another route", why: failure{By: customer.CoreOf(s.home.Ledger.ID)}})
+	s.askCore(p, route, true, func(why failure) {
+		if why.Refusal == protocol.OK {
+			s.enter(p, queued)
+			s.admit(p)
+		} else {
+			s.close(p, why)
+		}
+	})
+	return true
+}
+
+// Transmittal returns an outgoing payment's party data, from the escrow of its attempt.
+func (s *Sender) Transmittal(e *protocol.Escrow) (*protocol.Parties, *client.Error) {
+	n := s.noteOf(e)
+	if n == nil {
+		return nil, customer.NoParties
+	}
+	return s.partiesOf(n)
+}
