@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 )
 
 // A List has either the only names that are allowed, or those that are refused. With neither it allows all, and an empty Allow allows none.
@@ -45,4 +47,42 @@ func (d *Desk) Wallets(ctx context.Context) (List, error) {
 // SetWallets replaces that on one node. A connector with a standby must be told at both.
 func (d *Desk) SetWallets(ctx context.Context, l List) (List, error) {
 	return call[List](ctx, d.c, "PUT", "/wallets", l)
+}
+
+// MaxListed bounds the names in a List.
+const MaxListed = 2000
+
+// Check refuses a list that is malformed, or that adds a name which known does not know. One that the old list has may stay, though its firm has left.
+func (l *List) Check(old List, what string, known func(name string) bool) error {
+	refuse := func(code, format string, args ...any) error {
+		return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+	}
+	names := slices.Concat(l.Allow, l.Refuse)
+	switch {
+	case l.Allow != nil && len(l.Refuse) > 0:
+		return refuse("malformed", "give allow or refuse, and not both")
+	case len(names) > MaxListed:
+		return refuse("malformed", "a list may have at most %d names", MaxListed)
+	}
+	for i, name := range names {
+		if slices.Contains(names[:i], name) {
+			return refuse("malformed", "%.80q is named twice", name)
+		} else if !known(name) && !slices.Contains(old.Allow, name) && !slices.Contains(old.Refuse, name) {
+			return refuse("not_found", "the directory has no %s %.80q", what, name)
+		}
+	}
+	return nil
+}
+
+// String says whom it allows.
+func (l List) String() string {
+	switch {
+	case len(l.Allow) > 0:
+		return "only " + strings.Join(l.Allow, ", ")
+	case l.Allow != nil:
+		return "none"
+	case len(l.Refuse) > 0:
+		return "all but " + strings.Join(l.Refuse, ", ")
+	}
+	return "all"
 }

@@ -129,6 +129,7 @@ const (
 	MayFreeze Scope = "freeze"   // Freeze and unfreeze them.
 	MayCash   Scope = "cash"     // Deposit and withdraw.
 	MayAudit  Scope = "audit"    // Read the audit log, and payments' party data.
+	MayComply Scope = "comply"   // Set the lists of counterparties, and senders' verified data.
 )
 
 // A TokenRequest asks for a named token.
@@ -167,7 +168,7 @@ type AuditEntry struct {
 	Cursor uint64    `json:"cursor"`
 	Time   time.Time `json:"time"`
 	By     string    `json:"by"` // A token's name, or "provider".
-	// Action is an Action, or deposit, withdraw, issue-token, revoke-token or confirm.
+	// Action is an Action, or deposit, withdraw, issue-token, revoke-token, confirm, set-fee, set-list, set-travel-rule or identify.
 	Action  string `json:"action"`
 	Subject string `json:"subject"` // An account, a token's name, or what was confirmed.
 	Amount  int64  `json:"amount,omitempty"`

@@ -59,7 +59,8 @@ func (c *Client) Search(ctx context.Context, account string, f Filter, before ui
 	return call[History](ctx, c, "GET", accountPath(account)+"/history?"+query.Encode(), nil)
 }
 
-// FullStatement is Statement with two more lines, whose states are "opening" and "closing", for the balances at its ends.
+// FullStatement is Statement with the running balance and the marks on returned payments, and with two more lines, whose states
+// are "opening" and "closing". An account that a bank's core keeps has no balances here.
 func (c *Client) FullStatement(ctx context.Context, account string, from, until time.Time, to io.Writer) error {
 	query := between(from, until)
 	query.Set("balances", "true")

@@ -44,6 +44,8 @@ type Office struct {
 	LookUp func(ctx context.Context, address string) (client.Account, error)
 	// Witness is needed only if some accounts are pooled.
 	Witness Witness
+	// Screen, unless nil, asks the bank's core about a deposit or a withdrawal.
+	Screen func(ctx context.Context, account string, deposit bool, cash client.Cash) error
 
 	wallet Wallet
 	rows   *state.Store
@@ -131,7 +133,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.NotEmpty:          "the account has money, payments under way, or an open break from a restore: withdraw it all first, and have the ledger's operator settle any break",
 	protocol.UnknownAccount:    "there is no such account, or it is closed: open or reopen it first",
 	protocol.NotAuthorized:     "another member owns that account",
-	protocol.AccountFrozen:     "the account is frozen: unfreeze it first",
+	protocol.AccountFrozen:     "the account is frozen: unfreeze it first, or if the ledger's operator has frozen it, ask the operator",
 	protocol.KeyReused:         "this account has had another deposit or withdrawal with this key",
 	protocol.InsufficientFunds: "the account has less than that available",
 	protocol.OverLimit:         "the ledger has no room for this",

@@ -60,6 +60,9 @@ func (o *Office) move(ctx context.Context, deed customer.Deed, cash client.Cash,
 	if out {
 		transfer.Payer, transfer.Payee = account, client.Float
 	}
+	if err := o.screenCash(ctx, deed.By, account, transfer, cash); err != nil {
+		return none, err
+	}
 	e, err := ask[*protocol.Escrow](ctx, o, transfer)
 	if err != nil {
 		return none, err

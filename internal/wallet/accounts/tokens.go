@@ -38,7 +38,7 @@ const (
 
 var (
 	customersScopes = []client.Scope{client.MayRead, client.MayPay, client.MayReceive}
-	allScopes       = append(slices.Clone(customersScopes), client.MayOpen, client.MayFreeze, client.MayCash, client.MayAudit)
+	allScopes       = append(slices.Clone(customersScopes), client.MayOpen, client.MayFreeze, client.MayCash, client.MayAudit, client.MayComply)
 )
 
 // A token is the row of a named one. It has only a digest of the secret.

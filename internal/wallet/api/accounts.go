@@ -56,6 +56,11 @@ func (s *server) history(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if filter, err := r.filter(); err != nil {
+		return nil, err
+	} else if filter != (client.Filter{}) {
+		return s.filtered(r, filter, cmp.Or(before, protocol.Present))
+	}
 	page, err := s.page(r, r.PathValue("account"), cmp.Or(before, protocol.Present), true)
 	history := client.History{Events: append([]client.Event{}, page.Events...)}
 	if page.More {

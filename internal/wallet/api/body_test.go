@@ -47,7 +47,7 @@ func TestTheSchemeOfATokenMayBeInAnyCase(t *testing.T) {
 
 func TestAStatementHasNoFormulaHoweverItsLinesAreSplit(t *testing.T) {
 	for _, memo := range []string{"x;=1+1;", "=1+1", " @a", "a,=1", "x\t+1", "x\n-1", "x\r=1", `x;"=1+1";`, "x;;=1; =2", "\t=1", "＝1", "plain; text, 1-2"} {
-		line := statementLine(&client.Payment{State: client.Paid, Key: memo, Memo: memo, Amount: 5}, client.Account{Asset: "USD"})
+		line := (&statement{account: client.Account{Asset: "USD"}}).line(&client.Payment{State: client.Paid, Key: memo, Memo: memo, Amount: 5}, memo)
 		for _, separator := range ",;\t" {
 			reader := csv.NewReader(strings.NewReader(strings.ReplaceAll(line, "\r", "\n")))
 			reader.Comma, reader.LazyQuotes, reader.FieldsPerRecord = separator, true, -1
@@ -64,7 +64,7 @@ func TestAStatementHasNoFormulaHoweverItsLinesAreSplit(t *testing.T) {
 			}
 		}
 		row, err := csv.NewReader(strings.NewReader(line)).Read()
-		if err != nil || len(row) != 10 || strings.ReplaceAll(row[8], "'", "") != memo {
+		if err != nil || len(row) != 17 || strings.ReplaceAll(row[8], "'", "") != memo {
 			t.Errorf("the memo %q is read back as %q: %v", memo, row, err)
 		}
 	}

@@ -272,6 +272,11 @@ paths:
       parameters:
         - $ref: "#/components/parameters/account"
         - {name: before, in: query, schema: {type: integer}, description: From the previous page.}
+        - {name: from, in: query, schema: {type: string}, description: "A day in UTC, or an RFC 3339 time."}
+        - {name: until, in: query, schema: {type: string}, description: Likewise. It is not included.}
+        - {name: least, in: query, schema: {type: integer, minimum: 1}, description: "The least that the account paid or was paid, in its own asset and with fees."}
+        - {name: most, in: query, schema: {type: integer, minimum: 1}, description: The most.}
+        - {name: counterparty, in: query, schema: {type: string}, description: "The address at the other end, or only its ledger."}
       responses:
         "200":
           description: A page. The last has no before.
@@ -383,7 +388,10 @@ paths:
       operationId: getStatement
       summary: Get the payments that have ended as CSV, oldest first.
       description: |
-        The columns are time, id, state, counterparty, debit, credit, asset, key, memo and failure.
+        The columns are time, id, state, counterparty, debit, credit, asset, key, memo, failure, balance, fee, other_amount, other_asset, description, returns and returned.
+        The balance follows the payment, and is empty for an account that a bank's core keeps. The fee is part of the debit.
+        The other amount is what the receiver got on another ledger, or was to get from a payment that failed.
+        A return has its original's id under returns, and the original has the sum of its returns under returned.
         Amounts are decimals in whole units. Text that a spreadsheet would take for a formula follows an
         added apostrophe, at the start of a field or after a semicolon, a tab or a line break in it.
         If the statement cannot be finished, the connection is broken.
@@ -392,6 +400,7 @@ paths:
         - $ref: "#/components/parameters/account"
         - {name: from, in: query, schema: {type: string}, description: "A day in UTC, or an RFC 3339 time."}
         - {name: until, in: query, schema: {type: string}, description: "Likewise. It is not included, and must have passed on the ledger."}
+        - {name: balances, in: query, schema: {type: boolean}, description: "Fill in balance and returned, and add a first line with the state opening and a last with the state closing. That reads all that has happened since the period began."}
       responses:
         "200": {description: The statement., content: {text/csv: {schema: {type: string}}}}
         4XX: {$ref: "#/components/responses/Error"}
@@ -535,6 +544,111 @@ paths:
             CSV, with the columns line, cursor, account, opening, debit, credit, closing, asset, time, id, counterparty, key and memo.
             A line is a balance or an entry. The last is the total, without which the export is incomplete.
           content: {text/csv: {schema: {type: string}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/payments/{id}:
+    get:
+      operationId: findPayment
+      summary: Find a payment by the id that a statement or a receipt shows.
+      description: |
+        The first search of an account reads its history from the present back, as far as it must. Later ones are quick.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: account, in: query, schema: {type: string}, description: "The account to look in. Without it, all that the token can read."}
+      responses:
+        "200": {description: "The payment, twice if both its ends are the caller's.", content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Payment"}}}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/sweeps:
+    post:
+      operationId: sweep
+      summary: Move all that a connector's treasury account has free into the connector's own account.
+      description: |
+        It moves nothing while the account has an order under way. A connector makes this call by itself.
+      parameters:
+        - $ref: "#/components/parameters/account"
+      responses:
+        "200": {description: What was moved., content: {application/json: {schema: {$ref: "#/components/schemas/Swept"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/counterparties:
+    get:
+      operationId: getCounterparties
+      summary: Read the lists of connectors and of transit ledgers.
+      responses:
+        "200": {description: Both lists., content: {application/json: {schema: {$ref: "#/components/schemas/Counterparties"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/counterparties/connectors:
+    put:
+      operationId: setConnectors
+      summary: Replace the list of connectors.
+      description: |
+        Once this is answered, no quote, attempt or retry takes a route that breaks the list.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
+      responses:
+        "200": {description: Both lists., content: {application/json: {schema: {$ref: "#/components/schemas/Counterparties"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/counterparties/transit:
+    put:
+      operationId: setTransit
+      summary: Replace the list of the ledgers that a payment may cross on its way.
+      description: |
+        Once this is answered, no quote, attempt or retry takes a route that breaks the list.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
+      responses:
+        "200": {description: Both lists., content: {application/json: {schema: {$ref: "#/components/schemas/Counterparties"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/originators:
+    put:
+      operationId: identify
+      summary: Replace what the provider has verified about some accounts' holders.
+      requestBody: {required: true, content: {application/json: {schema: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Originator"}}}}}
+      responses:
+        "200": {description: It is saved.}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/originator:
+    get:
+      operationId: getOriginator
+      summary: Read what the provider has verified about an account's holder.
+      parameters:
+        - $ref: "#/components/parameters/account"
+      responses:
+        "200": {description: The data., content: {application/json: {schema: {$ref: "#/components/schemas/Originator"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/travel-rule:
+    get:
+      operationId: getTravelRule
+      summary: Read whether a sender needs verified data.
+      responses:
+        "200": {description: The rule., content: {application/json: {schema: {$ref: "#/components/schemas/TravelRule"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setTravelRule
+      summary: Say whether a sender needs verified data.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TravelRule"}}}}
+      responses:
+        "200": {description: The rule., content: {application/json: {schema: {$ref: "#/components/schemas/TravelRule"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/travel-rule/export:
+    get:
+      operationId: exportTravelRule
+      summary: Get every payment that was made in a period, with its parties, amounts and route.
+      description: |
+        The columns are line, time, id, sender, receiver, sent, sent_asset, received, received_asset, fee, route, memo, returns, parties and salt.
+        A line is outgoing or incoming. The last is the total, with the count under id, and without it the export is incomplete.
+        An incoming payment has no amount sent, and only the end of its route. Parties is "lost" if the wallet can no longer read it.
+      parameters:
+        - {name: from, in: query, schema: {type: string}, description: "A day in UTC, or an RFC 3339 time."}
+        - {name: until, in: query, schema: {type: string}, description: "Likewise. It is not included, and must have passed on the ledger."}
+      responses:
+        "200": {description: The export., content: {text/csv: {schema: {type: string}}}}
         4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/audit:
@@ -801,12 +915,41 @@ components:
         amount: {type: integer, minimum: 1}
         reference: {type: string, x-maxBytes: 256, description: "The memo in statements, events and webhooks. At most 256 bytes in UTF-8."}
         paid_out: {type: boolean, description: "Marks the repeat of a withdrawal whose cash left before a restore of the ledger. It is taken while all else is halted."}
+    Swept:
+      type: object
+      properties:
+        amount: {type: integer}
+    List:
+      type: object
+      additionalProperties: false
+      description: Give allow or refuse. With neither, all are allowed.
+      properties:
+        allow: {type: array, maxItems: 2000, items: {type: string}, description: "The only ones that are allowed. If it is empty, none is."}
+        refuse: {type: array, maxItems: 2000, items: {type: string}}
+    Counterparties:
+      type: object
+      properties:
+        connectors: {$ref: "#/components/schemas/List"}
+        transit: {$ref: "#/components/schemas/List"}
+    Originator:
+      type: object
+      additionalProperties: false
+      required: [account, parties]
+      properties:
+        account: {type: string}
+        parties: {type: [object, "null"], description: "At most 1,024 bytes, with an object originator in it. Its members replace those of like names in the parties of every order from the account. Null removes it."}
+    TravelRule:
+      type: object
+      additionalProperties: false
+      required: [required]
+      properties:
+        required: {type: boolean, description: "An order is refused as no_originator unless the provider, or its core, has given data about the sender."}
     TokenRequest:
       type: object
       required: [name, scopes]
       properties:
         name: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}
-        scopes: {type: array, minItems: 1, items: {type: string, enum: [read, pay, receive, accounts, freeze, cash, audit]}}
+        scopes: {type: array, minItems: 1, items: {type: string, enum: [read, pay, receive, accounts, freeze, cash, audit, comply]}}
         account: {type: string, description: "The one that it acts for, with only the first three scopes. All if absent."}
         expires: {type: string, format: date-time, description: Within five years. In 90 days if absent.}
     NamedToken:
@@ -822,7 +965,7 @@ components:
         cursor: {type: integer}
         time: {type: string, format: date-time}
         by: {type: string, description: "A token's name, or provider."}
-        action: {type: string, enum: [open, rename, freeze, unfreeze, close, reopen, deposit, withdraw, issue-token, revoke-token, set-fee, confirm]}
+        action: {type: string, enum: [open, rename, freeze, unfreeze, close, reopen, deposit, withdraw, issue-token, revoke-token, set-fee, set-list, set-travel-rule, identify, confirm]}
         subject: {type: string, description: "An account, a token's name, a fee's ledger, or what was confirmed."}
         amount: {type: integer}
         key: {type: string}

@@ -14,6 +14,7 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/records"
+	"example.com/relay/internal/wallet/policy"
 	"example.com/relay/internal/wallet/restore/halt"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
@@ -25,7 +26,13 @@ import (
 func (s *server) openOffice(c *config.Node) {
 	l := c.Network.Ledger(c.Self().Ledger)
 	s.office = accounts.New(s.core, s.core.rows, client.Ledger{ID: l.ID, Asset: l.Asset, Scale: l.Scale}, poolOf(c).Has)
-	s.office.Forget = func(t *state.Tx, account string) { auth.ForgetHolder(t, account, s.core.now().Time()) }
+	s.office.Forget = func(t *state.Tx, account string) {
+		auth.ForgetHolder(t, account, s.core.now().Time())
+		policy.SetOriginator(t, account, "")
+	}
+	if c.Bank != nil && c.Bank.Screen {
+		s.office.Screen = s.core.bank.ScreenCash
+	}
 	s.office.Owes, s.office.LookUp = records.AnyPending, s.core.Account
 	s.office.Numbered = func(account string) bool { return customer.Numbered(account, c.Wallet.Customers) }
 	s.office.Witness = s.core.bank

@@ -22,9 +22,11 @@ var queryFor = map[string][]string{
 	"GET /v1/audit":     {"before"},
 	"GET /v1/tokens":    {"after"},
 
+	"GET /v1/payments/{id}":                             {"account"},
+	"GET /v1/travel-rule/export":                        {"from", "until"},
 	"POST /v1/suspended/confirm":                        {"account"},
-	"GET /v1/accounts/{account}/history":                {"before"},
-	"GET /v1/accounts/{account}/statement":              {"from", "until"},
+	"GET /v1/accounts/{account}/history":                {"before", "from", "until", "least", "most", "counterparty"},
+	"GET /v1/accounts/{account}/statement":              {"from", "until", "balances"},
 	"GET /v1/accounts/{account}/payments/{key}":         {"key", "wait"},
 	"GET /v1/accounts/{account}/payments/{key}/trace":   {"key"},
 	"GET /v1/accounts/{account}/payments/{key}/parties": {"key"},
@@ -36,10 +38,10 @@ var queryFor = map[string][]string{
 }
 
 // switches are the parameters that are true or false.
-var switches = []string{"wait", "tickets"}
+var switches = []string{"wait", "tickets", "balances"}
 
 // neverEmpty are those of which an empty one is more likely a slip than a wish for none.
-var neverEmpty = []string{"from", "until", "key", "id"}
+var neverEmpty = []string{"from", "until", "key", "id", "least", "most", "counterparty"}
 
 // checkQuery refuses a query of which any part would be ignored. The answer would be to another question than was asked.
 func (r *request) checkQuery() error {

@@ -66,6 +66,17 @@ func (s *server) handlers() map[string]handler {
 		"GET /v1/tokens":                          forProvider(s.listTokens),
 		"POST /v1/tokens":                         forProvider(s.inOneEra(s.issueNamedToken)),
 		"DELETE /v1/tokens/{name}":                forProvider(s.inOneEra(s.revokeToken)),
+
+		"GET /v1/payments/{id}":                 s.findByID,
+		"POST /v1/accounts/{account}/sweeps":    s.inOneEra(s.sweep),
+		"GET /v1/counterparties":                forProvider(s.counterparties),
+		"PUT /v1/counterparties/connectors":     forProvider(s.inOneEra(s.setConnectors)),
+		"PUT /v1/counterparties/transit":        forProvider(s.inOneEra(s.setTransit)),
+		"PUT /v1/originators":                   forProvider(s.inOneEra(s.setOriginators)),
+		"GET /v1/accounts/{account}/originator": forProvider(s.originator),
+		"GET /v1/travel-rule":                   forProvider(s.travelRule),
+		"PUT /v1/travel-rule":                   forProvider(s.inOneEra(s.setTravelRule)),
+		"GET /v1/travel-rule/export":            forProvider(s.exportTransmittals),
 	}
 }
 

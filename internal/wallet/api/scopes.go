@@ -13,7 +13,7 @@ import (
 
 // scopesFor has the scopes of which a named token needs one for each route. It can use no route that is left out.
 var scopesFor = map[string][]client.Scope{
-	"GET /v1/info":                 {client.MayRead, client.MayPay, client.MayReceive, client.MayOpen, client.MayFreeze, client.MayCash, client.MayAudit},
+	"GET /v1/info":                 {client.MayRead, client.MayPay, client.MayReceive, client.MayOpen, client.MayFreeze, client.MayCash, client.MayAudit, client.MayComply},
 	"POST /v1/quotes":              {client.MayPay, client.MayRead},
 	"POST /v1/payments":            {client.MayPay},
 	"GET /v1/payments":             {client.MayRead},
@@ -47,6 +47,17 @@ var scopesFor = map[string][]client.Scope{
 	"POST /v1/accounts/{account}/withdrawals": {client.MayCash},
 	"GET /v1/export":                          {client.MayRead},
 	"GET /v1/audit":                           {client.MayAudit},
+
+	"GET /v1/payments/{id}":                 {client.MayRead},
+	"POST /v1/accounts/{account}/sweeps":    {client.MayPay},
+	"GET /v1/counterparties":                {client.MayRead, client.MayComply},
+	"PUT /v1/counterparties/connectors":     {client.MayComply},
+	"PUT /v1/counterparties/transit":        {client.MayComply},
+	"PUT /v1/originators":                   {client.MayComply},
+	"GET /v1/accounts/{account}/originator": {client.MayAudit, client.MayComply},
+	"GET /v1/travel-rule":                   {client.MayRead, client.MayComply},
+	"PUT /v1/travel-rule":                   {client.MayComply},
+	"GET /v1/travel-rule/export":            {client.MayAudit},
 }
 
 // identify finds whose a request's token is, and whether it is genuine.

@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"io"
 	"strings"
 	"time"
@@ -10,8 +11,12 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/text/sheet"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/openpayments"
+	"example.com/relay/internal/wallet/search"
 	"example.com/relay/protocol"
 )
+
+const statementHeader = "time,id,state,counterparty,debit,credit,asset,key,memo,failure,balance,fee,other_amount,other_asset,description,returns,returned\n"
 
 // statement streams an account's ended payments as CSV, oldest first.
 func (s *server) statement(r *request) (any, error) {
@@ -31,6 +36,12 @@ func (s *server) statement(r *request) (any, error) {
 		return nil, err
 	}
 	st := statement{account: account, from: from, until: until, after: max(after, since), through: protocol.Present, era: era}
+	if st.money, err = s.core.currencies(r.Context()); err == nil && r.query("balances") == "true" {
+		err = s.openStatement(r, &st)
+	}
+	if err != nil {
+		return nil, err
+	}
 	return nil, r.sendCSV(func(to io.Writer) (err error) {
 		st.through, err = s.writeStatement(r, st, to) // A second writing ends where the first did.
 		return err
@@ -43,12 +54,42 @@ type statement struct {
 	from, until    time.Time
 	after, through uint64
 	era            protocol.EraID
+	money          currencies
+
+	balanced bool             // Its balances are known.
+	balance  int64            // At the cursor that has been reached. It includes what is locked in payments under way.
+	returned map[uint64]int64 // How much has come or gone back, by the search.Digest of the original's ID.
+}
+
+// openStatement works back from the present balance, since a ledger keeps no earlier ones. So it reads all that has happened since the period began.
+func (s *server) openStatement(r *request, st *statement) error {
+	address := st.account.Account
+	present, pooled, err := s.office.Balance(r.Context(), address)
+	if err != nil {
+		return err
+	}
+	st.balance, st.returned = int64(present.Available+present.Held), map[uint64]int64{}
+	err = s.walk(r, address, st.after, present.Cursor+1, func(e *search.Entry) bool {
+		if st.balance -= e.Change; e.Returns != 0 && e.Change != 0 {
+			st.returned[e.Returns] += e.Size
+		}
+		return true
+	})
+	st.balanced = !pooled
+	return err
 }
 
 // writeStatement returns the cursor of the last line.
 func (s *server) writeStatement(r *request, st statement, to io.Writer) (last uint64, err error) {
 	out := bufio.NewWriter(to) // Flush reports the error of any write.
-	_, _ = out.WriteString("time,id,state,counterparty,debit,credit,asset,key,memo,failure\n")
+	_, _ = out.WriteString(statementHeader)
+	opened, closing := false, st.balance
+	open := func() {
+		if !opened {
+			_, _ = out.WriteString(st.frame("opening", st.from, closing))
+		}
+		opened = true
+	}
 	for page := (wallet.Page{Next: st.after, More: true}); page.More && page.Next <= st.through; {
 		if err = r.spend(pageCost); err != nil {
 			return 0, err
@@ -63,34 +104,83 @@ func (s *server) writeStatement(r *request, st statement, to io.Writer) (last ui
 		for _, e := range page.Events {
 			// A later page may have earlier times, if an operator has put the ledger's time back.
 			p := &e.Payment
-			if e.Cursor <= st.through && !p.Updated.Before(st.from) && (st.until.IsZero() || p.Updated.Before(st.until)) {
-				_, _ = out.WriteString(statementLine(p, st.account))
-				last = e.Cursor
+			switch st.balance += search.Change(p); {
+			case e.Cursor <= st.through && !p.Updated.Before(st.from) && (st.until.IsZero() || p.Updated.Before(st.until)):
+				open()
+				_, _ = out.WriteString(st.line(p, openpayments.Description(s.core.rows.Peek(), p)))
+				last, closing = e.Cursor, st.balance
+			case !opened && p.Updated.Before(st.from):
+				closing = st.balance
 			}
 		}
 		if err = cmp.Or(err, out.Flush()); err != nil {
 			return 0, err
 		}
 	}
-	return last, nil
+	open()
+	_, _ = out.WriteString(st.frame("closing", st.until, closing))
+	return last, out.Flush()
 }
 
-func statementLine(p *client.Payment, a client.Account) string {
-	var debit, credit, failure string
-	counterparty := p.Receiver
-	if p.Incoming {
-		counterparty = p.Sender
+func (st *statement) frame(state string, at time.Time, balance int64) string {
+	if !st.balanced {
+		return ""
 	}
+	var when string
+	if !at.IsZero() {
+		when = at.UTC().Format(time.RFC3339Nano)
+	}
+	return when + ",," + state + ",,,," + sheet.Cell(st.account.Asset) + ",,,," + client.Decimal(balance, st.account.Scale) + ",,,,,,\n"
+}
+
+func (st *statement) line(p *client.Payment, description string) string {
+	var debit, credit, failure, balance string
+	own := func(amount int64) string {
+		if amount == 0 {
+			return ""
+		}
+		return client.Decimal(amount, st.account.Scale)
+	}
+	fee, other := "", ","
 	switch {
 	case p.Failure != nil:
 		failure = p.Failure.Code
 	case p.State == client.Paid && p.Incoming:
-		credit = client.Decimal(p.Amount, a.Scale)
+		credit = own(p.Amount)
 	case p.State == client.Paid:
-		debit = client.Decimal(cmp.Or(p.Cost, p.Amount), a.Scale) // A plain transfer costs its amount.
+		debit, fee = own(search.Size(p)), own(p.Fee)
+	}
+	if p.State != client.Paid || !p.Incoming && search.LedgerOf(p.Receiver) != search.LedgerOf(p.Sender) {
+		other = st.money.cells(p.Receiver, p.Amount)
+	}
+	if st.balanced {
+		balance = client.Decimal(st.balance, st.account.Scale)
 	}
 	return strings.Join([]string{
-		p.Updated.Format(time.RFC3339Nano), p.ID, string(p.State), sheet.Cell(counterparty),
-		debit, credit, sheet.Cell(a.Asset), sheet.Cell(p.Key), sheet.Cell(p.Memo), failure,
+		p.Updated.Format(time.RFC3339Nano), p.ID, string(p.State), sheet.Cell(search.Counterparty(p)),
+		debit, credit, sheet.Cell(st.account.Asset), sheet.Cell(p.Key), sheet.Cell(p.Memo), failure,
+		balance, fee, other, sheet.Cell(description), p.Returns, own(st.returned[search.Digest(p.ID)]),
 	}, ",") + "\n"
+}
+
+// currencies are those of the network's ledgers, by ID.
+type currencies map[string]client.Ledger
+
+func (c core) currencies(ctx context.Context) (currencies, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[currencies]) {
+		all := currencies{}
+		for _, l := range w.Directory().Ledgers {
+			all[l.ID] = client.Ledger{ID: l.ID, Asset: l.Asset, Scale: l.Scale}
+		}
+		done(all, nil)
+	})
+}
+
+// cells writes an amount at an address, and its asset. Both are empty if its ledger is unknown.
+func (all currencies) cells(address string, amount int64) string {
+	l, known := all[search.LedgerOf(address)]
+	if !known {
+		return ","
+	}
+	return client.Decimal(amount, l.Scale) + "," + sheet.Cell(l.Asset)
 }

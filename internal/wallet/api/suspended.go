@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/wallet/accounts"
 	"example.com/relay/internal/wallet/accounts/choices"
 	"example.com/relay/internal/wallet/accounts/payee"
+	"example.com/relay/internal/wallet/policy"
 	"example.com/relay/internal/wallet/restore/halt"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
@@ -44,8 +45,8 @@ func vouch(what string) func(*server, *request) error {
 var suspensions = []suspension{
 	{accounts.SuspendedFreezes.ID, describedAs(halt.InForce, accounts.SuspendedFreezes.Description),
 		func(s *server, r *request) error { return s.office.ConfirmFreezes(r.Context()) }},
-	{state.Names, describedAs(payee.Suspended,
-		"the holders' names, which a thief may have changed; compare them with your own records, since none matches for a sender until you confirm them"),
+	{state.Names, describedAs(func(v state.View) bool { return payee.Suspended(v) || policy.Suspended(v) },
+		"the holders' names and verified data, which a thief may have changed; compare them with your own records, since no name matches for a sender, and no account with such data can pay, until you confirm them"),
 		vouch(state.Names)},
 	{feesID, describeFees, (*server).confirmFees},
 	{"auto-accept", describedAs(choices.Suspended,
@@ -58,7 +59,7 @@ var suspensions = []suspension{
 		"which accounts have changed hands, as a thief may have written it; the wallet puts that right by itself once it has read the whole audit log, so confirm this only if part of the ledger's archive is gone for good"),
 		func(s *server, r *request) error { return s.office.ConfirmHolders(r.Context()) }},
 	{state.Deletions, describedAs(awaitsWord(state.Deletions),
-		"whatever a thief deleted, which nothing can list or bring back: choices to be asked, names, fees, tokens, grants, keys, incoming payments of Open Payments, "+
+		"whatever a thief deleted, which nothing can list or bring back: choices to be asked, names, verified data, lists of counterparties, fees, tokens, grants, keys, incoming payments of Open Payments, "+
 			"orders that had yet to lock, and webhooks that were owed; compare those with your own records, read the audit log for deeds that are not yours, and then confirm this"),
 		vouch(state.Deletions)},
 }

@@ -56,10 +56,10 @@ func TestAStatement(t *testing.T) {
 		return lines, times
 	}
 	want := []string{
-		"state|counterparty|debit|credit|asset|key|memo|failure",
-		`paid|B:2|12.52||USD|'=tea, "hot"|'=tea, "hot"|`,
-		"refused|A:nobody|||USD|lost|lost|unknown_account",
-		"paid|A:2||0.05|USD||gift|",
+		"state|counterparty|debit|credit|asset|key|memo|failure|balance|fee|other_amount|other_asset|description|returns|returned",
+		`paid|B:2|12.52||USD|'=tea, "hot"|'=tea, "hot"||||1250|JPY|||`,
+		"refused|A:nobody|||USD|lost|lost|unknown_account|||0.01|USD|||",
+		"paid|A:2||0.05|USD||gift||||||||",
 	}
 	all, times := statement(time.Time{}, time.Time{})
 	if !slices.Equal(all, want) {

@@ -1,11 +1,18 @@
 package bank_test
 
 import (
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/client/banking"
 	"example.com/relay/examples/bank/books"
+	"example.com/relay/lab/banks"
+	"example.com/relay/lab/testkit/pocket"
 )
 
 func TestAnOrderThatWaitedIsScreenedBeforeItLocks(t *testing.T) {
@@ -25,4 +32,48 @@ func TestAnOrderThatWaitedIsScreenedBeforeItLocks(t *testing.T) {
 	w.Start("B/wallet")
 	w.end(watched, "refused declined")
 	w.end(sound, "paid")
+}
+
+// A limiter approves what is under 500, and knows who A:1 is.
+type limiter struct{ *banks.Memory }
+
+func (limiter) Do(_ context.Context, calls []banking.Call) (answers []banking.Answer, _ error) {
+	for _, c := range calls {
+		if c.Amount >= 500 {
+			answers = append(answers, banking.Answer{Refusal: banking.Declined, Reason: "daily_limit"})
+		} else {
+			answers = append(answers, banking.Answer{State: banking.Approved, Parties: client.Parties(fmt.Sprintf(`{"originator":{"via":"%v"}}`, c.Route))})
+		}
+	}
+	return answers, nil
+}
+
+func TestACoreScreensCashAndGivesReasonsAndTheSendersData(t *testing.T) {
+	w := newWorld(t)
+	server := httptest.NewServer(banking.Handler(limiter{banks.NewMemory(nil)}, []byte(strings.Repeat("s", 32))))
+	defer server.Close()
+	a, ctx := w.Wallet("A"), t.Context()
+	old := client.Cash{Key: "old", Amount: 900}
+	_, err := a.Withdraw(ctx, "A:1", old)
+	w.Check(err)
+	w.Restart("A/wallet", func(n *pocket.Node) { n.Config.Bank.URL, n.Config.Bank.Screen = server.URL, true })
+	if _, err := a.Withdraw(ctx, "A:1", old); err != nil {
+		t.Errorf("a repeat of cash that has moved gets %v", err)
+	}
+	for _, move := range []func(context.Context, string, client.Cash) (client.Payment, error){a.Deposit, a.Withdraw} {
+		_, err := move(ctx, "A:1", client.Cash{Key: "large", Amount: 500})
+		if refusal, _ := err.(*client.Error); refusal == nil || refusal.Code != "not_approved" || refusal.Reason != "daily_limit" {
+			t.Errorf("cash over the limit gets %v", err)
+		}
+		_, err = move(ctx, "A:1", client.Cash{Key: "small", Amount: 499})
+		w.Check(err)
+	}
+	w.pay("large", "A:1", "B:1", 500, "refused not_approved")
+	if p, _ := a.Payment(ctx, "A:1", "large"); p.Failure.Reason != "daily_limit" || p.Failure.By != "A/core" {
+		t.Errorf("it has failed for %+v", *p.Failure)
+	}
+	w.pay("small", "A:1", "B:1", 100, "paid")
+	if sent, err := a.SentParties(ctx, "A:1", "small"); !strings.Contains(string(sent), "{[A B] [AB]}") {
+		t.Errorf("it has sent %s (%v)", sent, err)
+	}
 }

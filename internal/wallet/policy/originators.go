@@ -44,6 +44,18 @@ func Originator(rows state.View, account string) (text string, withheld bool) {
 	return string(row.Value), row.Withheld
 }
 
+// Suspended reports whether any is withheld.
+func Suspended(rows state.View) bool {
+	if rows.AwaitsWord(state.Names) {
+		for row := range rows.Scan(OriginatorRows, "", false) {
+			if row.Withheld {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // SetOriginator takes one that is tidy, or nothing to remove it.
 func SetOriginator(t *state.Tx, account, text string) {
 	if text == "" {

@@ -94,3 +94,11 @@ func (s *Sender) withTimeline(view client.Payment, n *note) client.Payment {
 	}
 	return view
 }
+
+// Attempt returns the payment whose latest attempt has an ID, if our ledger has shown that and it has not ended.
+func (s *Sender) Attempt(id protocol.PaymentID) (client.Payment, bool) {
+	if p := s.attempts[id]; p != nil && p.saved != nil && p.saved.Payment.ID == id.String() {
+		return p.saved.Payment, true
+	}
+	return client.Payment{}, false
+}
