@@ -21,7 +21,7 @@ var diskRead = regexp.MustCompile(`\.(Stat|Lstat|List|ReadDir|ReadFile|Glob|Exis
 var mayGoUnread = map[string]string{
 	"admin.CheckData":      "it goes on to try the folder",
 	"admin.checkWritable":  "a start meets the same error",
-	"admin.serveCounts":    "it reports no stolen time",
+	"admin.readMachine":    "it reports no time of the machine",
 	"backup.borrowOnce":    "the first error stands",
 	"backup.put":           "the file is copied afresh",
 	"backup.scrub":         "the file is copied afresh",

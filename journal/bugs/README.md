@@ -1128,10 +1128,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3722](3722-a-thiefs-unrecorded-history.md) | C | A thief of a wallet's key can have its letters believed after the revocation | an independent trial | fixed | `TestAThiefsUnrecordedHistoryEndsAtTheRevocation` |
 | [3723](3723-a-rise-in-demand-is-refused.md) | E | A rise in demand that the network can carry is refused, if payments take half a second | an independent trial | fixed | `TestARiseInDemandThatMeetsNoQueueIsNotRefused` |
 | [3724](3724-orders-fail-after-a-long-pause.md) | E | After a receiver's wallet has been paused for most of their deadline, some orders fail that f2ee2c13 pays | an independent trial | **open** | `TestOrdersThatWaitOutAPauseOfTheirReceiverAreAllPaid` |
-| [3740](3740-closings-repeated-out-of-order.md) | A | Lost closings of a pooled account that are repeated out of order name the wrong holder for good | a review | **open** | `TestLostClosingsThatWereRepeatedOutOfOrderCanBeMended` |
-| [3741](3741-a-pooled-break-pays-the-next-holder.md) | A | A pooled account can be closed while a break is owed to it, and the break then pays its next holder | a review | **open** | `TestABreakOfAPooledAccountDoesNotPayItsNextHolder` |
-| [3742](3742-a-doubt-is-ended-before-the-signatures-are-read.md) | A | An escrow in doubt can be refunded while a starting wallet is still reading its signature from the disk | an independent trial | **open** | `TestNoDoubtIsEndedBeforeTheWalletHasReadItsSignatures` |
+| [3740](3740-closings-repeated-out-of-order.md) | A | Lost closings of a pooled account that are repeated out of order name the wrong holder for good | a review | fixed | `TestLostClosingsThatWereRepeatedOutOfOrderCanBeMended` |
+| [3741](3741-a-pooled-break-pays-the-next-holder.md) | A | A pooled account can be closed while a break is owed to it, and the break then pays its next holder | a review | fixed | `TestABreakOfAPooledAccountDoesNotPayItsNextHolder` |
+| [3742](3742-a-doubt-is-ended-before-the-signatures-are-read.md) | A | An escrow in doubt can be refunded while a starting wallet is still reading its signature from the disk | an independent trial | fixed | `TestNoDoubtIsEndedBeforeTheWalletHasReadItsSignatures` |
 | [3760](3760-a-slow-reader-is-not-passed-over.md) | E | A universal payment is refunded at a connector that does not read its stream, where f2ee2c13 went round it | a review | **open** | `TestAUniversalPaymentGoesRoundASlowReaderThatHasDustWaiting` |
-| [3761](3761-a-refund-is-announced-again-after-a-restore.md) | B | A refund that a restore has lost is announced again, under a new webhook id | a long run | **open** | `go test ./lab/life -run OtherLives -seed 113 -seeds 1 -restores 4` |
+| [3761](3761-a-refund-is-announced-again-after-a-restore.md) | B | A refund that a restore has lost is announced again, under a new webhook id | a long run | fixed | `TestARefundThatARestoreLosesKeepsItsWebhookID` |
+| [3801](3801-an-attempt-follows-one-that-was-put-back.md) | A | A ledger takes a third attempt after the first has been paid over its refund | a review | fixed | `TestNoAttemptFollowsOneThatWasPutBack` |
+| [3802](3802-a-break-is-listed-after-the-closing.md) | A | An account can change hands before another ledger's wallet has listed the break that is owed to it | a review | fixed | `TestNoAccountIsClosedWhileABreakMayYetBeListedForIt` |
 
 <!-- lab/bugs/list ends here. -->
