@@ -19,8 +19,17 @@ import (
 	"example.com/relay/lab/history"
 )
 
-// maxTickets is how many bytes of them leave a batch well within what a wallet reads.
-const maxTickets = 896 << 10
+// maxBulk is how many bytes of tickets and party data leave a batch well within what a wallet reads.
+const maxBulk = 896 << 10
+
+// bulk counts an order's other fields only if it has party data, since a full batch of plain ones is small.
+func (c *customers) bulk(it *item) int {
+	const otherFields = 320
+	if it.Order != nil && c.parties > 0 {
+		return c.parties + otherFields
+	}
+	return len(it.ticket)
+}
 
 // take removes a batch's worth from a queue.
 func (c *customers) take(q *queue) (items []*item) {
@@ -30,8 +39,8 @@ func (c *customers) take(q *queue) (items []*item) {
 		q.items = append(q.items, c.newOrder(q.rows[0], c.begin(q.rows[0])))
 	}
 	n := 0
-	for size := 0; n < min(len(q.items), client.MaxBatch) && size < maxTickets; n++ {
-		size += len(q.items[n].ticket)
+	for size := 0; n < min(len(q.items), client.MaxBatch) && size < maxBulk; n++ {
+		size += c.bulk(q.items[n])
 	}
 	items = make([]*item, 0, n)
 	for _, it := range q.items[:n] {
@@ -86,9 +95,9 @@ func (c *customers) deliver(ctx context.Context, q *queue) {
 		})
 		size := 0
 		for _, it := range items {
-			size += len(it.ticket)
+			size += c.bulk(it)
 		}
-		room := client.MaxBatch - max(len(items), size*client.MaxBatch/maxTickets)
+		room := client.MaxBatch - max(len(items), size*client.MaxBatch/maxBulk)
 		node.Sleep(ctx, time.Duration(gap.Load())*time.Duration(room)/client.MaxBatch)
 	}
 }
