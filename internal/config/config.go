@@ -259,7 +259,7 @@ type WalletSettings struct {
 	// Freezes has no effect, and is read only because earlier files have it. Every provider may freeze accounts.
 	Freezes bool `toml:"freezes,omitempty"`
 
-	LinkToAll int `toml:"link_to_all,omitempty" comment:"In a network of up to so many connectors and wallets, it links to them all ahead of any payment. In a larger one it links to those in use. 384 if left out, or 32 with a standby."`
+	LinkToAll int `toml:"link_to_all,omitempty" comment:"In a network of up to so many connectors and wallets, it links to them all ahead of any payment. In a larger one it links to so many of the nearest, and to those in use. 384 if left out, or 32 with a standby."`
 
 	AbandonRows string `toml:"abandon_rows,omitempty" comment:"Go on without the rows that none of its keys opens. Its log says what to write here."`
 

@@ -65,6 +65,22 @@ func TestAWalletLinksOnlyToThePeersInUse(t *testing.T) {
 	c.mustPay(t, "second", 104)
 }
 
+func TestAWalletLinksAheadToItsNearestPeers(t *testing.T) {
+	c := newSleepyChain(t)
+	c.named["L0/wallet"].config.Wallet.LinkToAll = 21 // Of 34. It keeps nine of them in any case.
+	c.play(t, "kill L0/wallet\nstart L0/wallet\nwait 6m")
+	for hop := 1; hop <= 3; hop++ {
+		for _, name := range []string{fmt.Sprint("cheap", hop), fmt.Sprint("dear", hop), fmt.Sprintf("L%d/wallet", hop)} {
+			if !c.watches[name] {
+				t.Errorf("with no payments, it has no link to %s", name)
+			}
+		}
+	}
+	if len(c.watches) > 22 { // One may be having a visit.
+		t.Errorf("it watches %d peers: %v", len(c.watches), c.watches)
+	}
+}
+
 func TestNothingIsLockedForAConnectorThatDiedInItsSleep(t *testing.T) {
 	for _, fault := range []string{"kill", "pause"} {
 		c := newSleepyChain(t)

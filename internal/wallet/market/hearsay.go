@@ -83,7 +83,7 @@ func (m *Market) review() {
 				h.reviewed = m.now
 			}
 			switch {
-			case p.kept:
+			case p.kept, p.near && p.watched:
 			case m.discredited(p):
 				m.Wake(p)
 			case p.watched && (p.wanted <= m.now || p.wanted > m.now.Add(idleTime)):

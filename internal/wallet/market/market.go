@@ -38,6 +38,7 @@ type Market struct {
 	listings listings
 	hearing  hearing
 	canvass  canvass
+	ahead    linkingAhead
 	spreader *gossip.Spreader
 	meter    *delay.Meter
 	atlas    atlas
@@ -121,7 +122,10 @@ func (m *Market) Step(p *Peer, input any) {
 func (m *Market) Strain(s node.Strain) { m.meter.Strain = s }
 
 // Busy says that payments are passing through our ledger.
-func (m *Market) Busy() { m.meter.Busy() }
+func (m *Market) Busy() {
+	m.meter.Busy()
+	m.ahead.busy = m.now
+}
 
 // Unlink notes that the link to a peer is down, and reports whether that is news.
 func (m *Market) Unlink(p *Peer) bool {
@@ -141,6 +145,7 @@ func (m *Market) Ready() {
 	m.foundSuccessors()
 	m.keepSounding()
 	m.review()
+	m.linkAhead()
 	m.meter.Ready(m.now)
 	m.relist()
 	m.spreader.Ready(m.now)
@@ -193,8 +198,8 @@ func (m *Market) Reload(c *config.Node) (gone []*Peer) {
 // Peer returns a connector, a wallet or a trusted notary, or nil.
 func (m *Market) Peer(name string) *Peer { return m.peers[name] }
 
-// Unheard is the number of peers that we have tried in vain to reach, or of which we know nothing.
-func (m *Market) Unheard() int { return m.unheard }
+// Unheard is the number of peers that we have tried in vain to reach, or of which we know nothing, or to which we are linking ahead.
+func (m *Market) Unheard() int { return m.unheard + m.linking() }
 
 // surveyTime is how long a starting wallet waits for price lists before it
 // routes with those that it has.

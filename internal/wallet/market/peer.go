@@ -12,6 +12,7 @@ import (
 type Peer struct {
 	*config.Member
 	kept     bool // We watch it whether or not it is in use.
+	near     bool // Likewise, but it is not passed over until it has answered. See ahead.go.
 	source   bool // A wallet that we ask for every listing,
 	informed bool // and that has sent all that it had.
 	watched  bool // We want a link with it. Otherwise it sleeps.

@@ -10,7 +10,7 @@ import (
 )
 
 // In a large network a wallet has links with few of its peers. It keeps a watch on its notaries, on the wallets that are its
-// sources of hearsay, and on a share of the connectors, whose listings it passes on. Any other peer sleeps until a payment
+// sources of hearsay, and on a share of the connectors, whose listings it passes on, and on its nearest peers. Any other sleeps until a payment
 // or a quote needs it. A peer that sleeps is taken to be up, but is always asked before money is locked for it.
 const (
 	// sponsors is how many wallets keep a watch on each connector.
