@@ -82,10 +82,11 @@ type host struct {
 	data      string
 	slowDisk  time.Duration
 	far       time.Duration
-	line      int    // If set, each link to it carries so many bytes a second.
-	carried   int    // How many bytes those links have carried.
-	mute      bool   // As a notary, it tells no time.
-	place     string // Its machine and folder.
+	aloof     time.Duration // What each message between it and another replica takes besides.
+	line      int           // If set, each link to it carries so many bytes a second.
+	carried   int           // How many bytes those links have carried.
+	mute      bool          // As a notary, it tells no time.
+	place     string        // Its machine and folder.
 }
 
 // A wireLink is one direction of a link.
@@ -336,7 +337,7 @@ func (c *cluster) send(from, to *host, m wire.Value) {
 	must(c.t, err)
 	delay := c.upTo(c.trip)
 	if from.disk != nil && to.disk != nil {
-		delay += c.apart
+		delay += c.apart + from.aloof + to.aloof
 	}
 	if l := c.link(from, to); to.line > 0 {
 		to.carried += len(data)

@@ -272,6 +272,8 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.tickPresumption()
 		if r.leader == nil {
 			r.umpire.Follow(r.group.MissesLeader())
+		} else {
+			r.umpire.Behind = r.group.Time(now).Sub(now)
 		}
 		r.umpire.Tick(now, r.ledger.Bounds(), r.strain.Lag())
 	case space.Reading:

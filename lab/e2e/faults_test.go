@@ -79,6 +79,8 @@ func TestPromisesHoldUnderCrashesAndBadNetworks(test *testing.T) {
 		{`{"at_ms": 0, "do": "skew", "target": ["N1", "site:c"], "ms": -150}`, "clock_readings"},
 		{`{"at_ms": 0, "for_ms": 6000, "do": "delay", "target": ["site:a"], "ms": 20}`, "bytes_held customer_bytes_held"},
 		{`{"at_ms": 0, "for_ms": 6000, "do": "slow_commit", "target": ["A/*"], "ms": 100}`, "acknowledgements_held"},
+		{`{"at_ms": 0, "for_ms": 1500, "do": "slow_disk", "target": ["C/*"], "ms": 20}`, "syncs_held"},
+		{`{"at_ms": 0, "for_ms": 1500, "do": "stutter", "target": ["B/follower"], "ms": 100}`, "paused"},
 		{`{"at_ms": 2000, "for_ms": 500, "do": "kill", "target": ["B/leader", "BC"], "disk": "kept"}`, "killed restarted"},
 		{`{"at_ms": 3000, "for_ms": 500, "do": "kill", "target": ["C/leader"], "disk": "old", "age_ms": 2000}`, "killed old_bytes_restored"},
 		{`{"at_ms": 4000, "for_ms": 500, "do": "kill", "target": ["notaries/leader"], "disk": "empty"}`, "killed disk_bytes_lost"},

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/spf13/cobra"
 
 	"example.com/relay/internal/admin"
@@ -117,7 +118,20 @@ func (a *agent) worsen(world *node.World) (err error) {
 		a.disk, err = frail.New(a.config.Resolve(notesFolder))
 		world.Disk = a.disk
 	}
+	if g.Disk {
+		world.Disk = errorfs.Wrap(world.Disk, errorfs.InjectorFunc(a.slowSync))
+	}
 	return err
+}
+
+func (a *agent) slowSync(op errorfs.Op) error {
+	if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+		for _, s := range a.orders.Load().Disks {
+			a.count(s.Event, "syncs_held", 1)
+			time.Sleep(s.By)
+		}
+	}
+	return nil
 }
 
 func (a *agent) skew() (by time.Duration) {

@@ -58,7 +58,7 @@ type fault struct {
 	workload.Event
 	candidates []string // Every node that its targets might turn out to be.
 	peers      []string
-	await      func() error // Waits for the attacker of a flood to end.
+	await      func() error // Waits for the attacker of a flood to end, or ends a stutter.
 	feed       []func()     // Each gives a starved node its cores back.
 	lasting    bool
 	record     history.Fault
@@ -152,6 +152,9 @@ func (in *injector) begin(f *fault) error {
 		return nil
 	case "starve":
 		return in.starve(f)
+	case "stutter":
+		in.stutter(f)
+		return nil
 	}
 	return in.brief(f)
 }
@@ -172,6 +175,8 @@ func (in *injector) undo(f *fault) error {
 		return nil
 	case "starve":
 		return in.starve(f)
+	case "stutter":
+		return f.await()
 	}
 	return in.brief(f)
 }
@@ -332,6 +337,8 @@ func (in *injector) ordersFor(name string) (o orders) {
 		case "slow_commit":
 			// Likewise a target holds the acknowledgements that it gets, and those that it sends to others.
 			o.Slow = append(o.Slow, slowness{event, f.MS.Duration(), targets})
+		case "slow_disk":
+			o.Disks = append(o.Disks, slowness{Event: event, By: f.MS.Duration()})
 		case "skew":
 			o.Skews = append(o.Skews, skew{event, f.MS.Duration()})
 		case "misbehave":

@@ -19,7 +19,7 @@ const ordersFD, reportsFD = 3, 4
 
 // gear is the parts of its World that a node swaps for worse ones. A node that
 // needs none is started by its production command.
-type gear struct{ Clock, Drop, Frail, Tap, Wrap bool }
+type gear struct{ Clock, Disk, Drop, Frail, Tap, Wrap bool }
 
 // orders are all the faults that a node is under. Each replaces the last.
 type orders struct {
@@ -27,6 +27,7 @@ type orders struct {
 	Cuts   []drop.Cut
 	Rules  []tap.Rule
 	Slow   []slowness
+	Disks  []slowness
 	Skews  []skew
 	Cheats []licence
 	Stall  bool // The power is about to fail.

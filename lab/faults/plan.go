@@ -71,6 +71,8 @@ func (in *injector) plan(f *fault) (err error) {
 		return fmt.Errorf("disk is %q, and must be kept, synced, empty or old", f.Disk)
 	case f.MS < 0 && f.Do != "skew", f.MS.Duration().Milliseconds() != int64(f.MS):
 		return errors.New("ms is out of range")
+	case f.Do == "stutter" && f.MS == 0:
+		return errors.New("a stutter needs ms")
 	case f.Do == "misbehave" && len(f.How) == 0:
 		return errors.New("it does not say how")
 	}
@@ -96,6 +98,8 @@ func (s *subject) equip(f *fault) error {
 		s.gear.Drop = true
 	case "delay":
 		s.gear.Tap = true
+	case "slow_disk":
+		s.gear.Disk = true
 	case "skew":
 		s.gear.Clock = true
 	case "slow_commit":

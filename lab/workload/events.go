@@ -28,7 +28,7 @@ func (e *Event) Over() Millis {
 	return e.AtMS + *e.ForMS
 }
 
-var doings = []string{"kill", "pause", "partition", "delay", "slow_commit", "skew", "misbehave", "flood", "roll", "starve"}
+var doings = []string{"kill", "pause", "partition", "delay", "slow_commit", "skew", "misbehave", "flood", "roll", "starve", "slow_disk", "stutter"}
 
 // checkEvents leaves selectors, disks and cheats to whoever injects them.
 func checkEvents(events []Event) error {

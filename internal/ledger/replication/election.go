@@ -118,6 +118,7 @@ func (g *Group) tickRaft(passed time.Duration) {
 }
 
 func (g *Group) strained(wait time.Duration) {
+	g.strain = wait
 	room := max(int(g.FailoverBound/TickEvery)-silenceTicks-turnTicks, 0)
 	g.slack = min(max(g.slack, int((wait-usualStrain)/time.Millisecond)), maxSlackTicks, room)
 }

@@ -93,6 +93,7 @@ type Group struct {
 	raft *raft.RawNode // Nil while catching up.
 	election
 	handover
+	laggard
 	quorums  quorums
 	leading  bool
 	commit   uint64
@@ -134,6 +135,7 @@ type peer struct {
 	name string
 	id   uint64
 	clock
+	pulse
 	spokeTick      int              // When a message of raft's last came from it.
 	callTick       int              // When it last surveyed or fetched.
 	spokeAs        uint64           // The incarnation that sent it.
@@ -224,6 +226,7 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 		g.tickSurvey()
 		g.tickCopies()
 		g.tickHandover()
+		g.tickLaggard()
 		g.tickRoster()
 		if sync := g.Log.SyncWitness(); sync != nil {
 			g.Out.Do(func() (any, error) { return nil, sync() }) // Its end needs no round.
@@ -248,6 +251,8 @@ func (g *Group) hear(p *peer, input any) {
 	case *Standing:
 		p.oldest = m.Oldest
 		g.hearStanding(p, m)
+	case *Pulse:
+		g.hearPulse(p, m)
 	case *Fetch:
 		p.callTick = g.ticks
 		g.lend(p, m)
@@ -289,11 +294,14 @@ func (g *Group) Advance(now protocol.Instant) {
 // Flush ends a round, by starting the round's sync and any checkpoint that is due.
 func (g *Group) Flush() {
 	g.compareOldest()
+	g.timeCommits()
 	if g.dirty() && !g.syncing {
 		g.syncing, g.thisSync, g.nextSync = true, g.nextSync, nil
 		g.syncTick, g.outrunTick = g.ticks, g.ticks
+		g.beginSync()
 		g.do(g.sync(), func() {
 			g.Log.Done()
+			g.endSync()
 			waiting := g.thisSync
 			g.syncing, g.savingBlock, g.thisSync = false, false, nil
 			for _, then := range waiting {

@@ -8,7 +8,7 @@ import (
 	"example.com/relay/internal/ledger/replication/roster"
 )
 
-// A leader that is to stop, or to lose its vote, takes no more work and has a follower stand at once.
+// A leader that is to stop, is to lose its vote or is slow takes no more work and has a follower stand at once.
 // That costs two round trips, where its silence would cost a failover. Nothing in this file bears on safety.
 
 // handTicks is how long a leader serves on after a handover has failed, before it tries again.
@@ -41,20 +41,27 @@ func (g *Group) Relieved() bool {
 
 // handOver chooses, among some members, the one with the most of the log.
 func (g *Group) handOver(among roster.Roster) {
-	if !g.leading || g.heir != nil || g.ticks < g.handTick {
+	if !g.mayHandOver() {
 		return
 	}
+	var heir *peer
 	for _, p := range g.peers {
-		if among.Has(p.id) && g.view.Counts(p.id) && g.inTouch(p) && (g.heir == nil || p.acked.Index > g.heir.acked.Index) {
-			g.heir = p
+		if among.Has(p.id) && g.view.Counts(p.id) && g.inTouch(p) && (heir == nil || p.acked.Index > heir.acked.Index) {
+			heir = p
 		}
 	}
-	if g.heir != nil {
-		slog.Info("handing over the lead", "to", g.heir.name)
-		g.handedAt, g.handTick = g.Log.End().Index, g.ticks+handTicks
-		g.raft.TransferLeader(g.heir.id)
-		g.drainRaft()
+	if heir != nil {
+		g.handTo(heir)
 	}
+}
+
+func (g *Group) mayHandOver() bool { return g.leading && g.heir == nil && g.ticks >= g.handTick }
+
+func (g *Group) handTo(heir *peer) {
+	slog.Info("handing over the lead", "to", heir.name)
+	g.heir, g.handedAt, g.handTick = heir, g.Log.End().Index, g.ticks+handTicks
+	g.raft.TransferLeader(heir.id)
+	g.drainRaft()
 }
 
 // tickHandover goes back to work if raft has given the handover up.

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/binary"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -24,6 +25,7 @@ func init() {
 	wire.Register[Stretch](104)
 	wire.Register[Snapshot](105)
 	wire.Register[Piece](106)
+	wire.Register[Pulse](108)
 }
 
 // Raft is one of raft's messages. The link says who it is from and to.
@@ -52,6 +54,18 @@ func (m *Raft) Code(c *wire.Coder) {
 }
 
 func (m *Raft) kind() pb.MessageType { return pb.MessageType(m.Type) }
+
+// Pulse times the round trip to another replica. A follower that has one from its leader sends its own.
+type Pulse struct {
+	Sent   protocol.Instant // By the asker's clock.
+	Answer bool
+
+	// In an answer:
+	Slowness time.Duration // What the sender's line and processor would add to a commit if it led. Zero if it cannot say, or should not lead.
+	Excuses  bool          // It has lately handed the lead over because of those.
+}
+
+func (m *Pulse) Code(c *wire.Coder) { c.Fields(&m.Sent, &m.Answer, &m.Slowness, &m.Excuses) }
 
 // IsAcknowledgement reports whether a message is a follower's word that it has
 // synced some entries. Delaying just those slows commits and nothing else.

@@ -244,6 +244,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	}
 	if m.kind() == pb.MsgAppResp && !m.Reject && m.Term == g.Term() && (from.acked.Term < m.Term || from.acked.Index < m.At.Index) {
 		from.acked = raftlog.Position{Index: m.At.Index, Term: m.Term}
+		g.noteAck(from)
 	}
 	switch kind, current := m.kind(), m.Term >= g.Term(); {
 	case kind == pb.MsgSnap && m.Handed:

@@ -8,12 +8,10 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/pocket"
 )
 
 func TestAStandbyTakesOverFromANodeWhoseClockIsWrong(t *testing.T) {
-	bugs.Open(t, 3424, bugs.Always)
 	for _, name := range []string{"A/wallet", "AB"} {
 		for _, ahead := range []time.Duration{time.Hour, -time.Hour} {
 			t.Run(fmt.Sprint(name, " ", ahead), func(t *testing.T) {

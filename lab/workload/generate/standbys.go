@@ -21,6 +21,11 @@ func siteName(i int) string { return fmt.Sprint("s", i%siteCount) }
 
 // paired spreads a network over the sites, and has half of its payments be universal.
 func paired(w *world, c corridors) {
+	w.pair(c, 1)
+	w.fund(usualHeadroom)
+}
+
+func (w *world) pair(c corridors, share float64) {
 	trust, kept := w.Trust[everyone], min(len(w.Notaries), mostNotaries)
 	w.Notaries, trust.Notaries = w.Notaries[:kept], trust.Notaries[:kept]
 	w.Trust[everyone], w.Sites = trust, map[string]string{}
@@ -36,9 +41,8 @@ func paired(w *world, c corridors) {
 		firm := &w.Connectors[i]
 		firm.Standby, firm.Site, w.Sites[config.SecondOf(firm.ID)] = true, siteName(i), siteName(i+1+i/siteCount%(siteCount-1))
 	}
-	w.traffic(c, 0.5, kind{mode: client.Atomic})
-	w.traffic(c, 0.5, kind{mode: client.Universal})
-	w.fund(usualHeadroom)
+	w.traffic(c, share/2, kind{mode: client.Atomic})
+	w.traffic(c, share/2, kind{mode: client.Universal})
 }
 
 func (s stage) keepSitesApart() {

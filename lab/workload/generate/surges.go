@@ -4,6 +4,7 @@ package generate
 
 import (
 	"encoding/json"
+	"slices"
 
 	"example.com/relay/client"
 	"example.com/relay/lab/workload"
@@ -107,4 +108,49 @@ func freeze(s stage) {
 		s.paid("honest").from(at).until(at + 5).within(1500).atLeast("99")
 	}
 	s.paid("honest").atLeast("99.9")
+}
+
+// Each of the laggards lasts for so many seconds, and must be cured in cureTime. The surge follows the last.
+const (
+	firstLaggard, laggardTime, cureTime = 6, 8, 3
+	regionFrom, regionTo                = 66, 76
+)
+
+// regionSurges has the corridors within the first hub's region ordered two fifths of the top rate, beside four fifths everywhere.
+func regionSurges(w *world, c corridors) {
+	w.pair(c, 0.8)
+	bank := func(l ledger) bool { return 0 < l && l < 4 } // In the small network the last is a mobile wallet.
+	inRegion := func(l ledger) bool { return bank(l) || slices.ContainsFunc(w.into[l], bank) }
+	within := func(l link) bool { return inRegion(l.from) && inRegion(l.to) }
+	for i := range w.payments {
+		if p := &w.payments[i]; p.StartMS >= w.at(regionFrom) && (inRegion(p.Sender.Ledger) || inRegion(p.Receiver.Ledger)) {
+			p.Class = "neighbour"
+		}
+	}
+	for _, start := range w.startsBetween(0.4, w.at(regionFrom), w.at(regionTo)) {
+		l := c.draw(w.dice)
+		for !within(l) {
+			l = c.draw(w.dice)
+		}
+		w.pay(start, w.customer(l.from, 0.8, 0), w.customer(l.to, 0.9, 101), w.cents(), kind{class: workload.Surging})
+	}
+	w.fund(usualHeadroom)
+}
+
+func laggards(s stage) {
+	stutter := workload.Event{Do: "stutter", MS: 300}
+	for i, l := range []struct {
+		workload.Event
+		target string
+	}{
+		{workload.Event{Do: "slow_disk", MS: 150}, s.leaders[0]}, {delay(100), s.leaders[1]}, {stutter, s.leaders[2]},
+		{stutter, s.wallets[0]}, {skew(60_000), s.busiest[0]}, {stutter, leadingNotary}, {misbehave("stall"), s.busiest[1]},
+	} {
+		at := float64(firstLaggard + i*laggardTime)
+		s.event(at, laggardTime, l.Event, l.target)
+		s.paid("honest").from(at + cureTime).until(at + laggardTime).within(1000).atLeast("99")
+	}
+	s.paid("honest").atLeast("99")
+	s.paid("honest").from(regionFrom).within(1000).atLeast("99")
+	s.paid("neighbour").atLeast("85")
 }

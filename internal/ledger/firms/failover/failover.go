@@ -1,7 +1,7 @@
 // Package failover is the part of a replica that chooses, while it leads, which of a firm's two nodes is active.
 //
 // Both must reach the ledger, and need not reach each other. The umpire chooses a waiting node only while the active one
-// is silent, so no cut can have the two take the role from each other. A wrong choice costs a restart, and never money.
+// is silent or ails (ailing.go), so no cut can have the two take the role from each other. A wrong choice costs a restart, and never money.
 //
 // A lost site takes leaders and active nodes together. So a follower that misses its leader begins to judge at once, and can choose as soon as it is elected.
 package failover
@@ -31,12 +31,16 @@ const (
 
 // An Umpire counts time in ticks, so that a leader which was paused blames nobody.
 type Umpire struct {
+	// Behind is how far this replica's clock is behind the time in its log.
+	Behind time.Duration
+
 	out    *node.Outbox
 	tick   time.Duration
 	byName map[string]*post
 	posts  []*post
 	leads  bool
 	vigil  time.Duration // What is left of vigilTime.
+	slow   time.Duration // A round trip that does harm.
 }
 
 // A post is one member that has two nodes.
@@ -52,6 +56,9 @@ type post struct {
 	condemned bool          // The witness would have been chosen at the last tick, had it stood by.
 	starting  time.Duration // What is left of the last chosen node's startTime.
 	awaited   string        // That node, until an active one is heard. If it cannot take over it stands by again, and its partner comes first.
+
+	ailment
+	rest time.Duration // What is left of restTime.
 }
 
 // New returns an umpire whose Tick is called at some period.
@@ -96,6 +103,9 @@ func (p *post) strike(node string) {
 	if p.waiting, p.linked = without(p.waiting, node), without(p.linked, node); p.witness == node {
 		p.witness = ""
 	}
+	if p.relief == node {
+		p.relief = ""
+	}
 }
 
 func without(nodes []string, node string) []string {
@@ -122,7 +132,7 @@ func (u *Umpire) hearWaiting(now protocol.Instant, p *post, from string, input a
 	if !slices.Contains(p.linked, from) {
 		p.linked = append(p.linked, from)
 	}
-	switch input.(type) {
+	switch m := input.(type) {
 	case node.Down:
 		p.strike(from)
 	case *protocol.StandBy:
@@ -133,6 +143,7 @@ func (u *Umpire) hearWaiting(now protocol.Instant, p *post, from string, input a
 			u.out.Send(p.member, &protocol.Echo{})
 		}
 	case *protocol.Echo:
+		u.examineWaiting(now, p, from, m)
 		if u.suspects(p) && slices.Contains(u.candidates(p), from) && (p.witness == "" || from != p.awaited) {
 			p.witness = from
 		}
@@ -140,6 +151,9 @@ func (u *Umpire) hearWaiting(now protocol.Instant, p *post, from string, input a
 }
 
 func (u *Umpire) hearActive(now protocol.Instant, p *post, input any) {
+	if m, ok := input.(*protocol.Echo); ok && len(p.waiting) > 0 {
+		u.examineActive(now, p, m)
+	}
 	switch input.(type) {
 	case node.Down:
 		// A link may end for many reasons. If it cannot be made again, nothing listens at either address.
@@ -165,8 +179,10 @@ func (u *Umpire) suspects(p *post) bool { return p.silence > u.tick || p.deafnes
 // Tick sounds each active node that has been quiet for a whole tick, and replaces those that have not answered.
 // The lag is how long a node on this machine may be waiting for a CPU.
 func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Duration) {
+	usual := max(2*bounds.Message, leastPatience)
+	u.slow = usual*3/4 + lag/2
 	for _, p := range u.posts {
-		patience := max(2*bounds.Message, leastPatience)
+		patience := usual
 		if p.condemned = false; p.downs == 0 {
 			patience += lag
 		} else {
@@ -175,6 +191,7 @@ func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Dur
 		if p.starting = max(p.starting-u.tick, -node.MaxLag); !u.suspects(p) {
 			p.witness = ""
 		}
+		relief := u.tickAilment(p)
 		switch gone := p.silence > patience || p.deafness > patience+queueTime; {
 		case len(u.candidates(p)) == 0:
 			if p.silence, p.deafness = 0, 0; !u.leads {
@@ -185,10 +202,15 @@ func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Dur
 			if p.condemned = true; slices.Contains(p.waiting, p.witness) {
 				u.choose(now, p, p.witness)
 			} else {
-				u.sound(p)
+				u.sound(now, p)
 			}
-		case p.silence > 0 || p.deafness > queueTime/4:
-			u.sound(p)
+		case slices.Contains(p.waiting, relief):
+			if p.trip > 0 {
+				p.rest = restTime
+			}
+			u.choose(now, p, relief)
+		case p.silence > 0 || p.deafness > queueTime/4 || p.harm > 0:
+			u.sound(now, p)
 		}
 		p.silence, p.deafness = p.silence+u.tick, p.deafness+u.tick
 		if !u.leads && p.witness == "" { // It may be we who are cut off.
@@ -198,10 +220,10 @@ func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Dur
 	u.vigil = max(u.vigil-u.tick, 0)
 }
 
-func (u *Umpire) sound(p *post) {
-	if u.out.Send(p.member, &protocol.Echo{}); u.suspects(p) {
+func (u *Umpire) sound(now protocol.Instant, p *post) {
+	if u.out.Send(p.member, echo(now)); u.suspects(p) || p.harm > 0 {
 		for _, name := range u.candidates(p) {
-			u.out.Send(name, &protocol.Echo{})
+			u.out.Send(name, echo(now))
 		}
 	}
 }
@@ -210,5 +232,5 @@ func (u *Umpire) choose(now protocol.Instant, p *post, node string) {
 	slog.Info("telling a node to take over", "node", node)
 	u.out.Send(node, &protocol.TakeOver{Now: now})
 	p.strike(node)
-	*p = post{member: p.member, linked: p.linked, waiting: p.waiting, starting: startTime, awaited: node}
+	*p = post{member: p.member, linked: p.linked, waiting: p.waiting, starting: startTime, awaited: node, rest: p.rest}
 }

@@ -161,3 +161,67 @@ func TestANodeThatWasChosenInVainYieldsToItsPartner(t *testing.T) {
 		}
 	}
 }
+
+// A health is how a node answers echoes.
+type health struct {
+	trip, ahead time.Duration
+	runs        time.Duration // If set, it runs only at multiples of this.
+	chatters    bool
+}
+
+// examined returns when each takeover came in 50 s. After one, the same two healths are those of the active and the waiting node.
+func examined(active, waiting health, lag time.Duration) (takeovers []time.Duration) {
+	const start, step = protocol.Instant(1e15), 10 * time.Millisecond
+	m := newMatch("C/2")
+	var answers node.Timers[func(protocol.Instant)]
+	for passed := step; passed < 50*time.Second; passed += step {
+		now := start.Add(passed)
+		if passed%tick == 0 {
+			m.Tick(now, protocol.Bounds{Message: 100 * time.Millisecond}, lag)
+		}
+		if active.chatters {
+			m.Step(now, members["C"], &protocol.Request{})
+		}
+		for _, e := range slices.Clone(m.out.Take().Send) {
+			h := map[string]health{"C": active, "C/2": waiting}[e.To]
+			if echo, ok := e.Message.(*protocol.Echo); ok {
+				answers.Add(start.Add((passed+h.trip).Truncate(h.runs)+h.runs), func(now protocol.Instant) {
+					m.Step(now, members[e.To], &protocol.Echo{Number: echo.Number, Answer: true, Clock: now.Add(h.ahead)})
+				})
+			} else {
+				takeovers = append(takeovers, passed)
+				m.Step(now, members["C/2"], &protocol.StandBy{})
+			}
+		}
+		for answer := range answers.Due(now) {
+			answer(now)
+		}
+	}
+	return takeovers
+}
+
+func TestANodeThatAilsIsReplacedOnlyByOneThatDoesNot(t *testing.T) {
+	const ms = time.Millisecond
+	slow, wrong := health{trip: 400 * ms, chatters: true}, health{ahead: -time.Hour}
+	for name, c := range map[string]struct {
+		active, waiting health
+		lag             time.Duration
+		replaced, once  bool
+	}{
+		"it is slow":               {active: slow, replaced: true, once: true},
+		"it stutters":              {active: health{runs: 250 * ms}, replaced: true, once: true},
+		"its clock is behind":      {active: wrong, replaced: true},
+		"its clock is ahead":       {active: health{ahead: time.Hour}, replaced: true},
+		"it is busy":               {active: health{trip: 250 * ms, chatters: true}},
+		"its machine is full":      {active: slow, lag: time.Second},
+		"both are slow":            {active: slow, waiting: slow},
+		"both clocks are wrong":    {active: wrong, waiting: wrong},
+		"the other clock is wrong": {active: slow, waiting: wrong},
+		"its clock is a bit out":   {active: health{ahead: time.Second}},
+	} {
+		at := examined(c.active, c.waiting, c.lag)
+		if c.replaced != (len(at) > 0) || c.replaced && at[0] > 2500*ms || c.once && len(at) > 1 {
+			t.Errorf("%s: takeovers came at %v", name, at)
+		}
+	}
+}

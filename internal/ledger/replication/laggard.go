@@ -1,0 +1,172 @@
+package replication
+
+import (
+	"log/slog"
+	"time"
+
+	"example.com/relay/protocol"
+)
+
+// A leader whose disk, line or processor is slow holds up all its ledger's payments, and is never silent for long enough to be replaced.
+// So it counts the time that it has wasted, which is what a follower would have saved, and hands over once that mounts up.
+// Where all are slow, nobody would save any. Nothing in this file bears on safety.
+
+const (
+	// A leader hands over once it has wasted mostWaste, less a third of the time that has passed. One stall counts for half at most.
+	mostWaste = 800 * time.Millisecond
+	// It wastes time if it takes twice what a follower would, and a margin. That for the line and the processor
+	// leaves room for a sound leader's rounds at its top rate, of which an idle follower knows nothing.
+	diskMargin, paceMargin = 40 * time.Millisecond, 120 * time.Millisecond
+	// A replica that waits for a CPU while it follows would wait for so many in each round if it led.
+	waitsPerRound = 25
+
+	// After a sign of trouble the replicas time each other for inquiryTicks, once in pulseTicks.
+	inquiryTicks, pulseTicks = 20, 2
+	// A flood follows the lead. So for excuseTicks after one replica has handed over for its pace, the next blames the load.
+	excuseTicks = 600
+	// usualMemory is the time over which a slow commit becomes usual, and no sign of trouble.
+	usualMemory = 4 * time.Second
+)
+
+type laggard struct {
+	strain time.Duration
+	wasted time.Duration
+	tickAt protocol.Instant
+	late   time.Duration // How late its ticks have lately been.
+
+	syncAt, ackedAt protocol.Instant // When the sync under way began, and when only that was lacking for a commit.
+	quickest        *peer            // Whose acknowledgement that was.
+
+	awaited     uint64 // The entry that is being timed, or zero.
+	awaitedAt   protocol.Instant
+	usualCommit time.Duration
+
+	inquiryTick, excuseTick int // When each ends.
+}
+
+// A pulse is what a peer's last answer showed.
+type pulse struct {
+	heardTick      int
+	trip, slowness time.Duration
+	excuses        bool
+}
+
+func (g *Group) beginSync() { g.syncAt, g.ackedAt = g.now, 0 }
+
+// noteAck follows a peer's word that it has synced more of this leader's log.
+func (g *Group) noteAck(from *peer) {
+	if !g.leading || g.syncAt == 0 || g.ackedAt != 0 || !g.backed(func(p *peer) bool { return p.acked == g.Log.End() }) {
+		return
+	}
+	g.ackedAt, g.quickest = g.now, from
+}
+
+// timeCommits times one entry after another.
+func (g *Group) timeCommits() {
+	if !g.leading || g.commit < g.awaited {
+		return
+	}
+	if took := g.now.Sub(g.awaitedAt); g.awaited > 0 {
+		if took > g.usualCommit*3/2+paceMargin {
+			g.inquiryTick = g.ticks + inquiryTicks
+		}
+		g.usualCommit += (took - g.usualCommit) / max(usualMemory/max(took, TickEvery), 2)
+	}
+	if g.awaited, g.awaitedAt = 0, g.now; g.commit < g.Log.End().Index {
+		g.awaited = g.Log.End().Index
+	}
+}
+
+func (g *Group) endSync() {
+	if waited := g.now.Sub(g.ackedAt); g.leading && g.ackedAt != 0 && waited > g.ackedAt.Sub(g.syncAt)+diskMargin+waitsPerRound*g.strain {
+		g.waste(waited, g.quickest, "disk")
+	}
+}
+
+func (g *Group) tickLaggard() {
+	gap := g.now.Sub(g.tickAt)
+	if g.tickAt == 0 {
+		gap = 0
+	}
+	late := min(max(gap-TickEvery, 0), mostWaste)
+	g.tickAt, g.late = g.now, max(late, g.late*7/8)
+	if g.wasted = max(g.wasted-(TickEvery+late)/3, 0); !g.leading {
+		g.wasted, g.usualCommit, g.syncAt, g.awaited = 0, 0, 0, 0
+		return
+	}
+	if late > paceMargin {
+		g.inquiryTick = g.ticks + inquiryTicks
+	}
+	if g.ticks >= g.inquiryTick {
+		return
+	}
+	if g.ticks%pulseTicks == 0 || late > 0 {
+		g.takePulses()
+	}
+	heir, trip := g.soundest(), g.trip()
+	switch {
+	case heir == nil:
+	case late > 2*heir.slowness+paceMargin && g.waste(gap, heir, "processor"), trip > 2*heir.slowness+paceMargin && g.waste(gap, heir, "line"):
+		g.excuseTick = g.ticks + excuseTicks
+	}
+}
+
+// waste reports whether it has begun to hand over. The others must be able to commit without this replica.
+func (g *Group) waste(d time.Duration, heir *peer, slow string) bool {
+	g.wasted = min(g.wasted+min(d, mostWaste/2), mostWaste)
+	others := func(id uint64) bool { return id != g.id && g.fit(id) }
+	if g.wasted < mostWaste || !g.mayHandOver() || !g.view.Quorum(others) || !others(heir.id) || !g.view.Counts(heir.id) || !g.view.Stays(heir.id) {
+		return false
+	}
+	slog.Warn("this replica is much slower than a follower", "slow", slow)
+	g.wasted = 0
+	g.handTo(heir)
+	return true
+}
+
+func (g *Group) takePulses() {
+	for p := range g.members {
+		g.Out.Send(p.name, &Pulse{Sent: g.now})
+	}
+}
+
+func (g *Group) hearPulse(p *peer, m *Pulse) {
+	if m.Answer {
+		p.pulse = pulse{g.ticks, max(g.now.Sub(m.Sent), 1), m.Slowness, m.Excuses}
+		return
+	}
+	answer := &Pulse{Sent: m.Sent, Answer: true, Excuses: g.ticks < g.excuseTick}
+	if trip := g.trip(); trip > 0 && g.raft != nil && g.mayStand() && !g.Hung() {
+		answer.Slowness = max(trip, g.late, g.now.Sub(g.tickAt)-TickEvery, waitsPerRound*g.strain)
+	}
+	if g.Out.Send(p.name, answer); g.raft != nil && p.id == g.leader {
+		g.takePulses()
+	}
+}
+
+func (g *Group) timed(p *peer) bool { return p.trip > 0 && g.ticks-p.heardTick < inquiryTicks/2 }
+
+// trip is how long it has lately taken to hear from a majority, or zero if that is not known.
+func (g *Group) trip() (least time.Duration) {
+	for p := range g.members {
+		within := func(other *peer) bool { return g.timed(other) && other.trip <= p.trip }
+		if g.timed(p) && (least == 0 || p.trip < least) && g.backed(within) {
+			least = p.trip
+		}
+	}
+	return least
+}
+
+// soundest is the follower that would lead best, or nil if none is known to.
+func (g *Group) soundest() (best *peer) {
+	for p := range g.members {
+		switch {
+		case !g.timed(p):
+		case p.excuses:
+			return nil
+		case p.slowness > 0 && (best == nil || p.slowness < best.slowness):
+			best = p
+		}
+	}
+	return best
+}
