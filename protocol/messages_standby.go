@@ -10,6 +10,7 @@ func init() {
 	wire.Register[TakeOver](177)
 	wire.Register[HandOver](178)
 	wire.Register[Outranked](179)
+	wire.Register[Venues](199)
 }
 
 // StandBy tells a leader that a waiting node is ready to be active. It holds until the link ends, or it is answered by TakeOver.
@@ -18,9 +19,13 @@ type StandBy struct{}
 func (*StandBy) Code(*wire.Coder) {}
 
 // TakeOver tells a waiting node to become active. It takes its rank from the ledger's time.
-type TakeOver struct{ Now Instant }
+type TakeOver struct {
+	Now Instant
+	// Relieves says that the leader has heard from an active node, with which peers may still have links.
+	Relieves bool
+}
 
-func (m *TakeOver) Code(c *wire.Coder) { c.Fields(&m.Now) }
+func (m *TakeOver) Code(c *wire.Coder) { c.Fields(&m.Now, &m.Relieves) }
 
 // HandOver asks a leader to choose another node than the active one, which sends it. The answer says whether there is one.
 type HandOver struct{ Taken bool }
@@ -31,3 +36,8 @@ func (m *HandOver) Code(c *wire.Coder) { c.Fields(&m.Taken) }
 type Outranked struct{ Rank uint64 }
 
 func (m *Outranked) Code(c *wire.Coder) { c.Fields(&m.Rank) }
+
+// Venues passes between a connector's two nodes. The waiting one names the ledgers that it watches, and the active one answers with those of its pairs.
+type Venues struct{ Ledgers []string }
+
+func (m *Venues) Code(c *wire.Coder) { c.Fields(&m.Ledgers) }

@@ -48,6 +48,7 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 		}
 	}
 	c.timeLines()
+	c.tellPartner()
 	if c.restarted {
 		c.watchTheRest() // A lost disk may have taken part of the directory with it.
 	}

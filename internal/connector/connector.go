@@ -67,6 +67,7 @@ type Connector struct {
 	traded   []*account          // Those of venues.all.
 	venues   venues
 	lines    lines
+	cover    cover
 	// restarted says that there may have been an earlier run.
 	restarted bool
 
@@ -95,8 +96,8 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 		books: newBooks(now), watchers: map[string]bool{}, charters: protocol.Chartered{},
 		accounts: map[string]*account{}, forged: flow.Limit{PerSecond: 1, Burst: 1},
 		proposals: map[proposalKey]*proposal{}, forwards: map[protocol.Hash]*forward{}, room: newRoom(),
-		waiters: map[proposalKey]*waiter{},
-		lapses:  node.Delays[*proposal]{Wait: holdTime}, searches: node.Delays[*search]{Wait: thirdLedgerTime}, doubts: newDoubts(),
+		cover: cover{covered: map[string]bool{}}, waiters: map[proposalKey]*waiter{},
+		lapses: node.Delays[*proposal]{Wait: holdTime}, searches: node.Delays[*search]{Wait: thirdLedgerTime}, doubts: newDoubts(),
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
 	cn.reconciler = restore.New(c, trader{cn}, &cn.out, cn.ledgers, cn.postbox)
@@ -120,9 +121,19 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 		m.Refuse(c.Configure(now, m.Config))
 	}
 	c.reconciler.Step(now, from, input)
-	if c.ledgers.Step(now, from, input) || !c.config.Network.Is(from, config.Wallet) {
+	if c.ledgers.Step(now, from, input) {
 		return
 	}
+	switch member := c.config.Network.Member(from); {
+	case member == nil:
+	case member.Role == config.Wallet:
+		c.hearWallet(now, from, input)
+	case member.For == c.config.Name:
+		c.hearPartner(from, input)
+	}
+}
+
+func (c *Connector) hearWallet(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case *protocol.WatchListing:
 		c.watchers[from] = true

@@ -5,7 +5,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/connector/prices"
 	"example.com/relay/internal/connector/trades"
 	"example.com/relay/internal/connector/trail"
 	"example.com/relay/internal/ledger/client/ledgerclient"
@@ -29,10 +28,6 @@ func (c *Connector) Feed(now protocol.Instant, feed *client.Feed) error {
 
 // Prices are those that are offered.
 func (c *Connector) Prices() []client.Price { return c.prices.Shown() }
-
-// Bequeath and Inherit implement standby.Heir.
-func (c *Connector) Bequeath() any      { return c.prices.Bequeath() }
-func (c *Connector) Inherit(legacy any) { c.prices.Inherit(c.now, legacy.(prices.Legacy)) }
 
 // A Priced is a core that takes a desk's prices.
 type Priced interface {

@@ -63,6 +63,8 @@ func (c *Connector) judgeExposure(origin string, from, to *account, amount proto
 	switch {
 	case c.claimsHang(from): // No agreement binds us to pay out what we could not claim.
 		return protocol.LedgerSlow
+	case c.uncovered(from.id) || c.uncovered(to.id):
+		return protocol.Unavailable
 	case agreed:
 	case c.settings.AtomicOnly:
 		return protocol.Unsupported

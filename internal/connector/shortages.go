@@ -12,6 +12,7 @@ import (
 func (c *Connector) Shortages(now protocol.Instant) shortage.List {
 	all := c.prices.Shortages(now)
 	for _, ledger := range ledgersOf(c.prices.Listing()) {
+		all.Add(shortage.Standby, ledger, false, c.uncovered(ledger) && !c.settings.AtomicOnly, "start the other node and let it reach this one, or turn standby_claims off")
 		a := c.accounts[ledger]
 		if a == nil || !a.hasBalance || c.settings.Draining {
 			continue

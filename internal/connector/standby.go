@@ -33,8 +33,11 @@ func RunStandby(ctx context.Context, c *config.Node, world node.World) error {
 
 // A Standby carries signatures from a connector's outgoing escrows to its
 // incoming ones. That takes no spending key, and claiming twice does no harm.
-// It watches every ledger, since its connector may take up a pair at any time, and be down before it could say so.
+// One that only claims watches every ledger, since its connector may take up a pair at any time, and be down before it could say so.
+// A waiting node watches those of its firm: see partner.go.
 type Standby struct {
+	config    *config.Node
+	briefing  briefing
 	connector string
 	listing   *protocol.Listing
 	prices    prices.Desk // For a node that waits. It offers none, but must know them all when it takes over.
@@ -52,6 +55,7 @@ type Standby struct {
 // NewStandby returns the core of a standby.
 func NewStandby(c *config.Node, now protocol.Instant) (*Standby, error) {
 	s := &Standby{connector: strings.TrimSuffix(c.Principal().Name, "/standby"), watched: map[string]*venue{}}
+	s.briefing.covered = map[string]bool{}
 	s.ledgers = ledgerclient.NewSet(c.Network, &s.out)
 	if c.Waits() {
 		s.deferred.Wait = partnersTurn
@@ -67,13 +71,15 @@ func (s *Standby) configure(now protocol.Instant, c *config.Node) error {
 	if err := s.prices.Check(c); err != nil {
 		return err
 	}
-	s.now, s.listing, s.downtime = now, listing, c.Connector.Downtime.Duration
+	s.now, s.config, s.listing, s.downtime = now, c, listing, c.Connector.Downtime.Duration
 	s.ledgers.SetDirectory(c.Network)
 	for _, ledger := range ledgersOf(listing) {
 		s.venues.add(s.watch(ledger))
 	}
 	if c.Waits() {
 		s.prices.Adopt(now, c, listing, func(ledger string) protocol.Bounds { return c.Network.Ledger(ledger).Bounds() })
+		s.watchNeeded()
+		return nil
 	}
 	for _, ledger := range c.Network.Ledgers {
 		s.venues.addToRest(s.watch(ledger.ID))
@@ -153,13 +159,16 @@ func (s *Standby) Step(now protocol.Instant, from string, input any) {
 	case node.Reload:
 		m.Refuse(s.configure(now, m.Config))
 	}
-	s.ledgers.Step(now, from, input)
+	if !s.ledgers.Step(now, from, input) && from == s.connector {
+		s.hearPartner(input)
+	}
 }
 
 // Ready implements node.Core.
 func (s *Standby) Ready(now protocol.Instant) node.Effects {
 	s.now = now
 	s.endTurns()
+	s.askPartner()
 	_, next := s.prices.Expire(now)
 	s.out.WakeAt(next)
 	s.prices.Save(now, &s.out)
@@ -177,15 +186,3 @@ func (s *Standby) Feed(now protocol.Instant, feed *client.Feed) error {
 	return s.prices.Feed(now, feed)
 }
 func (s *Standby) Prices() []client.Price { return s.prices.Shown() }
-
-// Bequeath implements standby.Heir. From then on the node has no partner to wait for.
-func (s *Standby) Bequeath() any {
-	s.alone = true
-	return s.prices.Bequeath()
-}
-
-// Inherit implements standby.Heir.
-func (s *Standby) Inherit(legacy any) {
-	s.alone = false
-	s.prices.Inherit(s.now, legacy.(prices.Legacy))
-}

@@ -3,10 +3,13 @@ package connector
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/node/shortage"
 	"example.com/relay/protocol"
 )
 
@@ -23,18 +26,56 @@ func TestFollowersDoNotShortenTheGapBesideOneVoter(t *testing.T) {
 	}
 }
 
-func TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks(t *testing.T) {
-	d := newHubDesk(t)
-	out := d.fund(d.propose(1, 102, 100, protocol.OK))
-	in := d.forwards[out.Key].in
-	out.State, out.Acceptance = protocol.Executed, accepted(out.Terms)
-	d.config.Connector.Pairs = []config.Pair{{From: "A", To: "H", Rate: [2]uint64{1, 1}}}
+// pair gives the desk's connector a second node.
+func (d *desk) pair() {
 	d.config.Self().Standby = "there"
 	if err := d.config.Network.Index(); err != nil {
-		t.Fatal(err)
+		d.t.Fatal(err)
 	}
-	l := start(t, d.config.Waiting(), true, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &out})
-	if !slices.Contains(l.commands, "A Claim") {
-		t.Errorf("its partner has paid out on B, and its commands are %q", l.commands)
+}
+
+func TestTheShortGapIsUsedOnlyWhereThePartnerWatches(t *testing.T) {
+	d := deskWith(t, func(s *config.ConnectorSettings) { s.StandbyClaims = true })
+	d.pair()
+	partner := config.SecondOf(d.config.Name)
+	d.propose(1, 102, 100, protocol.Unavailable)
+	d.step(partner, &protocol.Venues{Ledgers: []string{"A"}})
+	d.step(wallet, &protocol.Venues{Ledgers: []string{"B"}})
+	d.propose(1, 102, 100, protocol.Unavailable)
+	if all := d.Shortages(d.clock); len(all) != 1 || all[0].Kind != shortage.Standby || all[0].Of != "B" {
+		t.Errorf("its operator is told of %+v", all)
+	}
+	d.step(partner, &protocol.Venues{Ledgers: []string{"B"}})
+	d.step(partner, node.Down{})
+	d.propose(1, 102, 100, protocol.OK)
+}
+
+func TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks(t *testing.T) {
+	for has, lacks := range map[string]string{"A": "B", "B": "A"} {
+		d := newHubDesk(t)
+		out := d.fund(d.propose(1, 102, 100, protocol.OK))
+		in := d.forwards[out.Key].in
+		d.config.Connector.Pairs, d.config.Connector.StandbyClaims = []config.Pair{{From: has, To: "H", Rate: [2]uint64{1, 1}}}, true
+		d.pair()
+		l := start(t, d.config.Waiting(), true, vfs.NewMem(), d.clock.Add(-time.Hour), map[string]*protocol.Escrow{})
+		s := l.core.(*Standby)
+		if _, watched := l.streams[lacks]; watched || s.Unready() == nil {
+			t.Fatalf("before its partner has answered, it watches %s: %v, and is unready because %v", lacks, watched, s.Unready())
+		}
+		l.now, l.listsExecutions, in.PreparedAt = d.clock, true, d.clock
+		out.State, out.Acceptance, out.Cursor, out.SettledAt = protocol.Executed, accepted(out.Terms), 5, d.clock
+		l.change("A", in)
+		l.change("B", out)
+		l.now, l.commands = l.now.Add(time.Minute), nil
+		l.step(d.config.Name, &protocol.Venues{Ledgers: []string{"A", "B"}})
+		for range 3 {
+			l.step("", nil)
+		}
+		if !slices.Contains(l.commands, "A Claim") || s.Unready() != nil {
+			t.Errorf("it lacked %s. Its commands are %q, and it is unready because %v", lacks, l.commands, s.Unready())
+		}
+		if l.step(d.config.Name, &protocol.Venues{Ledgers: []string{"A", "unknown"}}); s.Unready() == nil {
+			t.Error("it is ready, though its directory lacks a ledger of its partner's")
+		}
 	}
 }

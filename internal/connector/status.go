@@ -173,7 +173,7 @@ func (c *Connector) Unready() error {
 
 // Unready says why the standby could not claim, or is nil.
 func (s *Standby) Unready() error {
-	return cmp.Or(s.venues.unlisted, unready(s.ledgers, ledgersOf(s.listing)))
+	return cmp.Or(s.venues.unlisted, unready(s.ledgers, ledgersOf(s.listing)), s.unbriefed())
 }
 
 // Ledgers are its clients of them all.

@@ -74,10 +74,15 @@ func (p *peer) turnsAway(accepted *conn) bool {
 
 // searchNodes is search at each of a member's addresses at once. A node that has died in silence must not hide its successor.
 func (m *Mesh) searchNodes(ctx context.Context, want *config.Member, try attempt) bool {
-	switch own := m.own.Load().subject.CommonName; { // A wallet calls itself too, and must not get its partner.
-	case want.Standby == "", own == config.Duty{}.WaitingName(want.Name):
+	own := m.own.Load().subject
+	first, second := own.CommonName == config.Duty{}.WaitingName(want.Name), own.CommonName == config.SecondOf(want.Name)
+	if own.SerialNumber == "" { // A waiting node calls its partner. An active wallet calls itself, and must not get that.
+		first, second = second, first
+	}
+	switch {
+	case want.Standby == "", first:
 		return m.search(ctx, want.Address, try)
-	case own == config.SecondOf(want.Name):
+	case second:
 		return m.search(context.WithValue(ctx, toStandby{}, true), want.Standby, try)
 	}
 	ctx, stop := context.WithCancel(context.WithValue(ctx, pickedUp{}, new(atomic.Pointer[time.Time])))

@@ -16,4 +16,6 @@ It now watches every ledger from its start, as a standby that only claims and a 
 **Not chosen.** The home ledger could pass each node's ledgers on to the other. A home that lies, is down or has an earlier release would then leave the same gap.
 The nodes could tell each other, under a lease. They need not be able to reach each other, and a busy start would end every lease at once. To follow the letters of incoming escrows finds only a missing outgoing ledger.
 
+**Since replaced.** The cost below made [bug 2100](2100-national-with-standbys-never-starts.md), so the two nodes now [tell each other](../standbys-watch-their-own.md).
+
 **Cost.** A waiting node has a link to every replica in the network, and writes to each twice a second at the usual bounds. On `meridian`'s network that is 120 links a node, and 36,000 if all 300 connectors have standbys. That is a count, and was not timed.

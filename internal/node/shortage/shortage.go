@@ -12,6 +12,7 @@ const (
 	Price   Kind = "price"
 	Money   Kind = "money"
 	Ceiling Kind = "ceiling"
+	Standby Kind = "standby"
 
 	Certificate  Kind = "certificate"
 	Token        Kind = "token"
@@ -25,7 +26,7 @@ const (
 )
 
 // Kinds has them all.
-var Kinds = []Kind{Price, Money, Ceiling, Certificate, Token, Rows, Confirmation, Webhooks, Charter, Seats, Disk}
+var Kinds = []Kind{Price, Money, Ceiling, Standby, Certificate, Token, Rows, Confirmation, Webhooks, Charter, Seats, Disk}
 
 // A Shortage is one thing that is low, or out.
 type Shortage struct {

@@ -127,7 +127,7 @@ func (a *active) greet() {
 }
 
 func (a *active) Ready(now protocol.Instant) node.Effects {
-	if !a.greeted && !a.over && a.heard != 0 && a.post.config.Duty.Rank != 0 {
+	if !a.greeted && !a.over && a.heard != 0 && a.post.relieves {
 		a.greeted = true
 		a.greet()
 	}

@@ -17,11 +17,12 @@ const DiskPatience = 50 * time.Millisecond
 
 // A Post is what a process carries from one spell to the next.
 type Post struct {
-	config  *config.Node // As of the latest reload, and for the present spell or the next.
-	highest uint64       // Of the ranks that it has had, or its home ledger has told it of.
-	leaving bool         // It has been told to stop.
-	legacy  any          // Of the last spell's core.
-	failure error        // What ended its last active spell, if that was no successor, until a reload.
+	config   *config.Node // As of the latest reload, and for the present spell or the next.
+	highest  uint64       // Of the ranks that it has had, or its home ledger has told it of.
+	relieves bool         // Its next active spell may have a predecessor.
+	leaving  bool         // It has been told to stop.
+	legacy   any          // Of the last spell's core.
+	failure  error        // What ended its last active spell, if that was no successor, until a reload.
 }
 
 // An Heir is a core that passes something on from each spell to the next.

@@ -63,6 +63,7 @@ func (w *waiting) Step(now protocol.Instant, from string, input any) {
 		}
 	case *protocol.TakeOver:
 		if home := w.home(); home != nil && from == home.Leader() && !p.leaving {
+			p.relieves = m.Relieves || p.highest != 0
 			w.finish(p.config.Active(p.nextRank(m.Now)))
 		}
 	case Leave:

@@ -46,6 +46,7 @@ type Umpire struct {
 // A post is one member that has two nodes.
 type post struct {
 	member  string
+	served  bool     // An active node has spoken, or been chosen, since we started.
 	linked  []string // Its nodes that wait, and have spoken on their present links.
 	waiting []string // Those that stand by in this term, the latest last.
 	// Since the active one last said anything, and since it last showed that it hears us. Each is rounded up to a tick.
@@ -154,6 +155,9 @@ func (u *Umpire) hearActive(now protocol.Instant, p *post, input any) {
 	if m, ok := input.(*protocol.Echo); ok && len(p.waiting) > 0 {
 		u.examineActive(now, p, m)
 	}
+	if _, down := input.(node.Down); !down {
+		p.served = true
+	}
 	switch input.(type) {
 	case node.Down:
 		// A link may end for many reasons. If it cannot be made again, nothing listens at either address.
@@ -230,7 +234,7 @@ func (u *Umpire) sound(now protocol.Instant, p *post) {
 
 func (u *Umpire) choose(now protocol.Instant, p *post, node string) {
 	slog.Info("telling a node to take over", "node", node)
-	u.out.Send(node, &protocol.TakeOver{Now: now})
+	u.out.Send(node, &protocol.TakeOver{Now: now, Relieves: p.served})
 	p.strike(node)
-	*p = post{member: p.member, linked: p.linked, waiting: p.waiting, starting: startTime, awaited: node, rest: p.rest}
+	*p = post{member: p.member, served: true, linked: p.linked, waiting: p.waiting, starting: startTime, awaited: node, rest: p.rest}
 }
