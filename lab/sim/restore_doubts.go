@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // This file is the audit of what no proof has decided after a restore, and the operator's part in that.
@@ -19,6 +20,24 @@ func (d *disaster) heard(o *order, answer client.Payment) {
 	case answer.State == client.Refunded && d.counts["restores"] == len(d.restored):
 		d.toldRefunded[id] = d.toldRefunded[id] || !answer.Incoming
 	}
+}
+
+// noteRefunds takes every message as it is sent.
+func (d *disaster) noteRefunds(message wire.Value) {
+	if m, ok := message.(*protocol.Changes); ok {
+		for i := range m.Escrows {
+			if e := &m.Escrows[i]; e.Terms.Mode == protocol.Universal && e.State == protocol.Refunded {
+				d.onceRefunded[e.Terms.ID()] = true
+			}
+		}
+	}
+}
+
+// mayDoubt reports whether a universal payment has a hop that has not executed, or has none left of those that were refunded.
+func (d *disaster) mayDoubt(b *books, id protocol.PaymentID) bool {
+	return d.onceRefunded[id] && len(b.executed[id]) == 0 || slices.ContainsFunc(b.all, func(e *entry) bool {
+		return e.Terms.ID() == id && e.Terms.Mode == protocol.Universal && e.State != protocol.Executed
+	})
 }
 
 func (b *books) lists(wanted func(protocol.Break) bool) bool {

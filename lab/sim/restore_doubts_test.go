@@ -235,3 +235,17 @@ func TestNoFurtherAttemptFollowsOneThatIsListedInDoubt(t *testing.T) {
 		}
 	}
 }
+
+// The audit must not take that doubt for a false one.
+func TestADoubtStaysListedThoughASecondRestoreLosesTheRefundThatRaisedIt(t *testing.T) {
+	rehearse(t, func(d *disaster) {
+		o := d.send(time.Second, client.Universal, workload.Accept, 3*time.Second)
+		o.Receiver, o.wait = "B:1", time.Minute
+		d.lose("B", 500*ms, 2*time.Second, 20*time.Second)
+		d.lose("A", 500*ms, 30*time.Second, time.Second)
+		d.runUntil(d.now.Add(40 * time.Second))
+		if listed := d.doubts("B"); len(listed) != 1 || listed[0].Frozen() {
+			t.Fatalf("B lists %+v", listed)
+		}
+	})
+}
