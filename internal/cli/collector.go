@@ -27,6 +27,10 @@ const (
 	usualPercent = 100
 	leastPercent = 25
 	leastHeap    = 4 << 20
+	mostGrowth   = 4
+	// A node that has needed warmPercent keeps its room for keepWarm, since to touch it all afresh would slow the first seconds of its next load.
+	warmPercent = 400
+	keepWarm    = 5 * time.Minute
 	// smallHeap is the largest that is ever given less than the usual room. A larger one takes too long to collect when work comes suddenly.
 	smallHeap = 32 << 20
 )
@@ -59,6 +63,7 @@ type collector struct {
 	most      int
 	percent   int
 	last      time.Time
+	warm      time.Time // Until when it keeps its room.
 	allocated uint64
 	scanned   uint64      // Of the live heap.
 	lull      *time.Timer // For a look when there has been no collection.
@@ -113,8 +118,13 @@ func (c *collector) review(now time.Time, live, allocated uint64) bool {
 		}
 	}
 	c.last, c.allocated = now, allocated
-	// It only doubles, so that one burst, such as reading the directory, leaves little behind.
-	want = min(want, max(2*c.percent, usualPercent))
+	// It grows by steps, so that one burst, such as reading the directory, leaves little behind.
+	want = min(want, max(mostGrowth*c.percent, usualPercent))
+	if want >= warmPercent {
+		c.warm = now.Add(keepWarm)
+	} else if c.percent >= warmPercent && now.Before(c.warm) && live*uint64(c.percent)/100 <= uint64(c.most) {
+		return false
+	}
 	if want == c.percent || want != usualPercent && want != leastPercent && 3*want > 2*c.percent && 2*want < 3*c.percent {
 		return false
 	}

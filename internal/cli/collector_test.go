@@ -44,3 +44,18 @@ func TestOnlyABusyNodeIsGivenRoomForItsPointers(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyNodeKeepsItsRoomThroughALull(t *testing.T) {
+	const mb = 1 << 20
+	c, allocated := &collector{percent: leastPercent, most: 96 * mb}, uint64(0)
+	pass := func(d time.Duration, garbage uint64) int {
+		allocated += garbage
+		c.review(c.last.Add(d), 5*mb, allocated)
+		return c.percent
+	}
+	pass(time.Second, 50*mb)
+	pass(time.Second, 50*mb)
+	if busy := pass(time.Second, 50*mb); busy != 1000 || pass(time.Minute, mb) != busy || pass(keepWarm, mb) != leastPercent {
+		t.Errorf("it had room for %d%% after three collections, and has %d%% in the end", busy, c.percent)
+	}
+}
