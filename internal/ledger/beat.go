@@ -18,6 +18,17 @@ import (
 // distant is a round trip that leaves payments no time to spare. A ledger with such a peer keeps no beat until the network needs the longest.
 const distant = 50 * time.Millisecond
 
+// phaseOf is that of a ledger's beats and ticks. Were all ledgers in step, a payment would wait a whole beat at each, and not half of one.
+func phaseOf(ledger string) time.Duration {
+	name := protocol.Digest("ledger's phase", &ledger)
+	return (time.Duration(binary.BigEndian.Uint32(name[:])) % protocol.LongestBeat).Truncate(time.Microsecond)
+}
+
+// wakeToTick has a leader take its ticks as early as it may. Its heartbeats then find the followers' ticks still to come, and share their wake-ups.
+func (l *leader) wakeToTick(now protocol.Instant) {
+	l.out.WakeAt(protocol.Beat{Every: TickEvery, Phase: l.beat.Phase}.Next(now + 1))
+}
+
 // loseBeat is for a member whose link has ended.
 func (l *leader) loseBeat(of string) {
 	if _, had := l.asked[of]; had {
@@ -53,9 +64,7 @@ func (l *leader) setBeat() {
 	if every == l.beat.Every {
 		return
 	}
-	// Were all ledgers in step, a payment would wait a whole beat at each, and not half of one.
-	name := protocol.Digest("ledger's phase", &l.ledger.ID)
-	l.beat = protocol.Beat{Every: every, Phase: time.Duration(binary.BigEndian.Uint32(name[:])) % protocol.LongestBeat}
+	l.beat.Every, l.group.Beat = every, every
 	for _, c := range l.watchers.all {
 		if c.wallet && !c.waits {
 			l.out.Send(c.name, new(l.beat))

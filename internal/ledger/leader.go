@@ -102,6 +102,7 @@ func newLeader(r *Replica) *leader {
 		l.lister.Meet(r.clock, r.directory, charter.Committee.Identities())
 	}
 	r.book.OnChange, r.book.OnCharter = l.changed, l.adopted
+	l.beat.Phase, r.group.Beat = phaseOf(r.ledger.ID), 0
 	l.setBeat()
 	return l
 }
@@ -284,6 +285,7 @@ func (l *leader) ready(now protocol.Instant) {
 		l.flush(c)
 	}
 	l.owed = l.owed[:0]
+	l.wakeToTick(now)
 }
 
 func (l *leader) countVotes() {

@@ -83,7 +83,7 @@ func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
 		return err
 	}
 	shell := node.NewShell(c, w)
-	shell.TickEvery, shell.Bottleneck = TickEvery, true
+	shell.TickEvery, shell.TickPhase, shell.Bottleneck = TickEvery, phaseOf(replica.ledger.ID), true
 	shell.AbandonAfter = 3 * time.Second                // Its archive may be on a mount that hangs.
 	replica.readSpace(space.Read(w.Disk, replica.root)) // Before any command can come.
 	defer space.Watch(ctx, shell, w.Disk, replica.root)()

@@ -44,11 +44,15 @@ type input struct {
 	came  time.Duration // Since the process started. Zero unless its wait counts.
 }
 
+// A tick shares any round that comes this part of its period before it is due, and so seldom needs a wake-up of its own.
+const tickLeeway = 4
+
 func newLoop(s *Shell, core Core, mesh *link.Mesh, jobs *jobs) *loop {
 	now := time.Now()
 	l := &loop{Shell: s, core: core, mesh: mesh, jobs: jobs, pacer: newPacer(), wakeAt: now, gaugeAt: now, ticked: Uptime(), load: load{since: now}}
 	if s.TickEvery > 0 {
-		l.tickAt = now.Add(s.TickEvery)
+		wall := s.world.Now().Sub(0)
+		l.tickAt = now.Add(s.TickEvery - (wall-s.TickPhase-s.TickEvery/(tickLeeway+1))%s.TickEvery)
 		l.inbox.Overdue = func() bool { return time.Since(l.tickAt) > 0 } // Ticks bring heartbeats.
 	}
 	if s.Shortcut != nil || s.Timed != nil { // These need the links to be read during a round.
@@ -123,7 +127,8 @@ func (l *loop) admit(e link.Event) {
 // round returns when it ended.
 func (l *loop) round(ctx context.Context, began time.Time) time.Time {
 	l.now = l.world.Now()
-	if due(l.tickAt, began) {
+	ticked := due(l.tickAt, began)
+	if ticked {
 		l.tick(began)
 	}
 	if l.Gauge != nil && !l.gaugeAt.After(began) {
@@ -135,6 +140,9 @@ func (l *loop) round(ctx context.Context, began time.Time) time.Time {
 		l.step("", wait)
 	}
 	l.inbox.Round(l.take)
+	if !ticked && due(l.tickAt, began.Add(l.TickEvery/tickLeeway)) {
+		l.tick(began) // It follows the inputs, as it would have when it was due.
+	}
 	l.pacer.report(l.step)
 	behind := l.inbox.Len() > 0
 	if l.Timed != nil { // No deadline may fire while what came before it is unknown to the core.

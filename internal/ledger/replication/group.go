@@ -90,6 +90,9 @@ type Group struct {
 	agreed   clock // The last time on which a majority of the clocks agreed.
 	compared comparison
 
+	// Beat is the time that a leader leaves between its entries, if it keeps to one.
+	Beat time.Duration
+
 	raft *raft.RawNode // Nil while catching up.
 	election
 	handover

@@ -13,6 +13,7 @@ import (
 
 	"example.com/relay/internal/ledger/replication/raftlog"
 	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/node/counts"
 )
 
@@ -175,17 +176,20 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 		// find out that a follower has missed something.
 		if g.ticks-to.emptyTick >= heartbeatTicks {
 			to.emptyTick = g.ticks
-			g.Out.SendLazily(to.name, m)
+			g.Out.Post(node.Envelope{To: to.name, Message: m, Wait: g.Beat + node.LazyWait, Lazy: true})
 		}
 	case kind == pb.MsgApp && to.fed:
 		g.afterSync(func() { g.Out.SendLazily(to.name, m) })
-	case kind == pb.MsgHeartbeat && (m.Reads == 0 || to.fed), kind == pb.MsgApp && g.spare(to):
+	case kind == pb.MsgHeartbeat && to.fed, kind == pb.MsgApp && g.Beat <= node.LazyWait && g.spare(to):
 		g.Out.SendLazily(to.name, m)
 	case kind == pb.MsgApp, kind == pb.MsgHeartbeat, kind == pb.MsgSnap, kind == pb.MsgTimeoutNow:
 		g.Out.Send(to.name, m)
 	case kind == pb.MsgHeartbeatResp:
-		m.Clock = g.now
-		g.Out.Send(to.name, m)
+		e := node.Envelope{To: to.name, Message: m}
+		if m.Clock = g.now; m.Reads == 0 && g.ticks-g.syncTick <= 1 {
+			e.Wait = node.LazyWait / 2 // An append has most likely come with it, and will be answered soon.
+		}
+		g.Out.Post(e)
 	default:
 		g.afterSync(func() {
 			if kind != pb.MsgAppResp {
