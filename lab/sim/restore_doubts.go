@@ -102,6 +102,7 @@ func (d *disaster) endDoubts(b *books) *books {
 				d.counts["doubts ended"]++
 			}
 		}
+		d.reconciled = 0 // A wallet that never finishes needs the time to check these refunds too.
 		b = d.awaitBooks()
 	}
 	return b
