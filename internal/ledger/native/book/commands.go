@@ -6,7 +6,6 @@ import (
 
 	"example.com/relay/internal/ledger/native/era"
 	"example.com/relay/internal/ledger/native/settled"
-	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -262,11 +261,11 @@ func (b *Book) void(c *Command, m *protocol.Void) Result {
 func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 	id := m.On(b.ledger)
 	b.expectSlot(&id)
-	payer, payee := b.funds(m.Payer), b.funds(m.Payee)
-	warm.Value(payer)
-	warm.Value(payee)
+	b.expectFunds(m.Payer)
+	b.expectFunds(m.Payee)
 	payment := paymentOf(&m.Terms)
 	b.escrows.byPayment.expect((*protocol.Hash)(&payment))
+	payer, payee := b.funds(m.Payer), b.funds(m.Payee)
 	switch slot := b.checkSlot(c, &m.Slot, id, b.holdersOf(payer)); {
 	case slot.Escrow != nil:
 		return repeat(slot.Escrow, m)

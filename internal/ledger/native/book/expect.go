@@ -13,6 +13,14 @@ func (b *Book) expectSlot(id *protocol.EscrowID) {
 	b.store.Expect(id)
 }
 
+func (b *Book) expectFunds(name string) {
+	if n, ok := b.customer(name); ok {
+		if page := b.pages[n/perPage]; page != nil {
+			warm.Value(&page[n%perPage])
+		}
+	}
+}
+
 // ExpectAwaiting comes before Awaiting for each of a group of payments.
 // It returns the escrows that those will probably find, and nil for the others.
 func (b *Book) ExpectAwaiting(payments []protocol.PaymentID) (likely [warm.Group]*Held) {
@@ -51,7 +59,9 @@ func (b *Book) expectVerdicts(leaves []protocol.Leaf) {
 			warm.Text(h.Payer)
 			warm.Text(h.Payee)
 			warm.Value(h.from)
-			warm.Value(h.to)
+			if warm.Value(h.to); h.to == &b.unused {
+				b.expectFunds(h.Payee)
+			}
 			warm.Slice(h.Route.Letters)
 			warm.Slice(h.Route.Stub)
 			warm.Slice(h.Note)

@@ -130,12 +130,13 @@ func (s *escrows) fresh() *Held {
 	if s.spare = s.spare[:last]; last > 0 {
 		warm.Value(s.spare[last-1])
 	}
+	*h = Held{}
 	return h
 }
 
 func (s *escrows) recycle() {
 	for _, h := range s.released {
-		*h = Held{}
+		h.Route, h.Note, h.sibling = protocol.Route{}, nil, nil // They would keep their entry in memory.
 	}
 	s.spare, s.released = append(s.spare, s.released...), s.released[:0]
 }
