@@ -62,7 +62,8 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	}
 	e, level := l.newEntry(logTime), l.spaceLevel()
 	e.Wallet, e.Mark = l.walletToName(), l.nextMark()
-	for _, c := range commands {
+	for i, c := range commands {
+		book.Expect(&commands[min(i+2, len(commands)-1)].Command, &commands[min(i+4, len(commands)-1)].Command)
 		c.TurnedAway = !l.hasSpaceFor(c, l.levelFor(c, level))
 		if !c.TurnedAway {
 			l.writer.Add(&c.Command)

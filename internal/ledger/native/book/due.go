@@ -28,7 +28,16 @@ const (
 // due counts those escrows by the period in which they expire.
 type due map[int64]*dueTogether
 
+// fewDue is so few that every payer's share is larger.
+const fewDue = MaxDue / 8
+
+// dueTogether is the escrows of one period. Nearly all settle while they are few and their period is far off, and are never counted by name.
 type dueTogether struct {
+	held []*Held
+	*dueByName
+}
+
+type dueByName struct {
 	payers    flow.Room // By key, and for the wallet by customer.
 	customers flow.Room // The wallet's again, against its own part.
 	payees    map[string]map[*Held]bool
@@ -101,9 +110,10 @@ func (b *Book) payerOf(p *protocol.Prepare) (key string, customer []string) {
 // hasTimeFor reports whether an escrow's claim would fit among those that fall due with it.
 func (b *Book) hasTimeFor(p *protocol.Prepare) bool {
 	d := b.due[periodOf(p.Expiry)]
-	if d == nil || !b.Reserves(p) {
+	if d == nil || len(d.held) < fewDue || !b.Reserves(p) {
 		return true
 	}
+	b.countByName(d)
 	key, customer := b.payerOf(p)
 	fits, total := d.payers.Fits(key, 1, customer...), d.payers.Total()
 	switch {
@@ -115,47 +125,70 @@ func (b *Book) hasTimeFor(p *protocol.Prepare) bool {
 	return fits && total+max(keptForWallet-d.customers.Total(), 0) < mostDue
 }
 
+// reserves is Reserves for a held escrow.
+func (b *Book) reserves(h *Held) bool {
+	return h.Terms.Mode == protocol.Universal && h.payee != nil && !b.forCustomers(h.payee.Owner)
+}
+
 func (b *Book) reserve(h *Held) {
-	p := &h.Prepare
-	if !b.Reserves(p) {
+	if !b.reserves(h) {
 		return
 	}
-	d := b.due[periodOf(p.Expiry)]
+	d := b.due[periodOf(h.Expiry)]
 	if d == nil {
-		d = &dueTogether{payers: flow.Room{Size: MaxDue, Reserve: true}, payees: map[string]map[*Held]bool{}}
-		d.customers = flow.Room{Size: customersDue, Reserve: true}
-		b.due[periodOf(p.Expiry)] = d
+		d = new(dueTogether)
+		b.due[periodOf(h.Expiry)] = d
 	}
-	key, customer := b.payerOf(p)
+	if h.dueAt, d.held = len(d.held), append(d.held, h); d.dueByName != nil {
+		b.count(d.dueByName, h)
+	}
+}
+
+func (b *Book) countByName(d *dueTogether) {
+	if d.dueByName != nil {
+		return
+	}
+	d.dueByName = &dueByName{flow.Room{Size: MaxDue, Reserve: true}, flow.Room{Size: customersDue, Reserve: true}, map[string]map[*Held]bool{}}
+	for _, h := range d.held {
+		b.count(d.dueByName, h)
+	}
+}
+
+func (b *Book) count(d *dueByName, h *Held) {
+	key, customer := b.payerOf(&h.Prepare)
 	d.payers.Take(key, 1, customer...)
 	if customer != nil {
-		d.customers.Take(p.Payer, 1)
+		d.customers.Take(h.Payer, 1)
 	}
-	if d.payees[p.Payee] == nil {
-		d.payees[p.Payee] = map[*Held]bool{}
+	if d.payees[h.Payee] == nil {
+		d.payees[h.Payee] = map[*Held]bool{}
 	}
-	d.payees[p.Payee][h] = true
+	d.payees[h.Payee][h] = true
 }
 
 func (b *Book) unreserve(h *Held) {
-	p := &h.Prepare
-	if !b.Reserves(p) {
+	if !b.reserves(h) {
 		return
 	}
-	d := b.due[periodOf(p.Expiry)]
-	key, customer := b.payerOf(p)
+	b.settledLately.add(periodOf(b.now), h.Payee)
+	d := b.due[periodOf(h.Expiry)]
+	last := len(d.held) - 1
+	d.held[last].dueAt, d.held[h.dueAt] = h.dueAt, d.held[last]
+	if d.held[last], d.held = nil, d.held[:last]; last == 0 {
+		delete(b.due, periodOf(h.Expiry))
+	}
+	if d.dueByName == nil {
+		return
+	}
+	key, customer := b.payerOf(&h.Prepare)
 	d.payers.Free(key, 1, customer...)
 	if customer != nil {
-		d.customers.Free(p.Payer, 1)
+		d.customers.Free(h.Payer, 1)
 	}
-	delete(d.payees[p.Payee], h)
-	if len(d.payees[p.Payee]) == 0 {
-		delete(d.payees, p.Payee)
+	delete(d.payees[h.Payee], h)
+	if len(d.payees[h.Payee]) == 0 {
+		delete(d.payees, h.Payee)
 	}
-	if d.payers.Total() == 0 {
-		delete(b.due, periodOf(p.Expiry))
-	}
-	b.settledLately.add(periodOf(b.now), p.Payee)
 }
 
 func (s settledLately) add(now int64, payee string) {
@@ -172,7 +205,8 @@ func (b *Book) FallingDue(now protocol.Instant, within time.Duration) (payees ma
 	payees = map[string]int{}
 	for period := periodOf(now); period <= periodOf(now.Add(within)); period++ {
 		if d := b.due[period]; d != nil {
-			total += d.payers.Total()
+			b.countByName(d)
+			total += len(d.held)
 			for payee, escrows := range d.payees {
 				payees[payee] += len(escrows)
 			}
@@ -200,6 +234,7 @@ func (b *Book) DueTo(key protocol.PublicKey, from, until protocol.Instant) (escr
 		if d == nil {
 			continue
 		}
+		b.countByName(d)
 		for payee, due := range d.payees {
 			if b.Holders(payee).Include(key) {
 				for h := range due {

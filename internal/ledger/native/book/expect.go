@@ -75,3 +75,15 @@ func (b *Book) expectVerdicts(leaves []protocol.Leaf) {
 		}
 	}
 }
+
+// Expect comes some way before a command is logged. Its bytes can be found only once the rest has been fetched, so it is called for the near and the far.
+func Expect(near, far *Command) {
+	if m, ok := far.Body.(*protocol.Prepare); ok {
+		warm.Value(m)
+	}
+	if m, ok := near.Body.(*protocol.Prepare); ok {
+		warm.Slice(m.Route.Letters)
+		warm.Slice(m.Route.Stub)
+		warm.Slice(m.Note)
+	}
+}

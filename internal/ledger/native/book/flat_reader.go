@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/internal/ledger/native/multiproof"
 	"example.com/relay/internal/ledger/native/settled"
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -136,6 +137,8 @@ func (r *reader) word(v *word) {
 }
 
 func (r *reader) readPrepare() *protocol.Prepare {
+	const ahead = 640 // About as long as the next is. An entry has waited for its commit, and left the cache.
+	warm.Slice(r.rest[min(ahead, len(r.rest)):min(2*ahead, len(r.rest))])
 	m, t := &r.prepare, &r.prepare.Terms
 	head := r.take(3)
 	flags := head[0]

@@ -21,6 +21,7 @@ type Held struct {
 	size         int
 	at           int    // In byCursor.
 	place        int    // In its queue's heap, from 1.
+	dueAt        int    // Among those that fall due with it.
 	sifted       uint64 // See Awaited.
 
 	consents []protocol.Consent // If its payee has offered it.
