@@ -65,9 +65,9 @@ func (l *leader) setBeat() {
 		return
 	}
 	l.beat.Every, l.group.Beat = every, every
-	for _, c := range l.watchers.all {
-		if c.wallet && !c.waits {
-			l.out.Send(c.name, new(l.beat))
+	for _, c := range l.callers.Watching() {
+		if c.Wallet && !c.Waits {
+			l.out.Send(c.Name, new(l.beat))
 		}
 	}
 }
@@ -75,6 +75,6 @@ func (l *leader) setBeat() {
 // tellBeat is for a wallet that has begun to watch.
 func (l *leader) tellBeat(c *caller) {
 	if l.beat.Every > 0 {
-		l.out.SendLazily(c.name, new(l.beat))
+		l.out.SendLazily(c.Name, new(l.beat))
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/server/callers"
 	"example.com/relay/internal/ledger/server/intake"
 	"example.com/relay/internal/ledger/server/proofs"
 	"example.com/relay/protocol"
@@ -10,12 +11,9 @@ import (
 
 // This file is the two ends of a command's way through a leader: who may give it, and what follows from its result.
 
-// maxReplies bounds those that are held back for a caller whose stream is catching up.
-const maxReplies = 1 << 16
-
 // receives reports whether a caller is this ledger's wallet, and the receiver that some terms name.
 func (l *leader) receives(c *caller, terms *protocol.Terms) bool {
-	return c.wallet && l.directory.Member(c.name).Firm.Granted(protocol.Signing, terms.Receiver)
+	return c.Wallet && l.directory.Member(c.Name).Firm.Granted(protocol.Signing, terms.Receiver)
 }
 
 func (l *leader) queueCommand(c *caller, m *protocol.Request) {
@@ -23,20 +21,20 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if bar, ok := m.Body.(*protocol.Bar); ok && !l.receives(c, &bar.Terms) {
 		refusal = protocol.NotAuthorized // A bar costs its maker nothing, so a stranger could use them all up.
 	}
-	if _, offer := m.Body.(*protocol.Receive); offer && !c.wallet {
+	if _, offer := m.Body.(*protocol.Receive); offer && !c.Wallet {
 		refusal = protocol.NotAuthorized // It takes the payer's room.
 	}
-	if _, claim := m.Body.(*protocol.Claim); c.waits && !claim {
+	if _, claim := m.Body.(*protocol.Claim); c.Waits && !claim {
 		refusal = protocol.NotAuthorized // Or a firm would have three shares of whatever is limited by member.
 	}
-	if concernsRows(m.Body) && !c.wallet {
+	if concernsRows(m.Body) && !c.Wallet {
 		refusal = protocol.NotAuthorized
 	}
-	if a, ok := m.Body.(*protocol.Administer); ok && !c.operator && l.directory.Is(a.Account, config.Connector) && l.book.Holders(a.Account) == nil {
+	if a, ok := m.Body.(*protocol.Administer); ok && !c.Operator && l.directory.Is(a.Account, config.Connector) && l.book.Holders(a.Account) == nil {
 		refusal = protocol.NameTaken // That connector's account must have its name.
 	}
 	if refusal == protocol.OK {
-		refusal = c.authorize(m.Body)
+		refusal = authorize(c, m.Body)
 	}
 	if refusal == protocol.OK {
 		refusal = l.book.HoldsBack(m.Body) // The book would say so too, but each repeat would be logged.
@@ -47,7 +45,7 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if refusal == protocol.OK {
 		refusal = l.mayBeLost(c, m.Body)
 	}
-	if refusal == protocol.OK && l.crowds(c, m.Body) {
+	if refusal == protocol.OK && l.callers.Crowds(c, m.Body) {
 		refusal = protocol.OverLimit
 		l.noteCrowded(c, m.Body, refusal)
 	}
@@ -55,16 +53,16 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 		refusal = l.admit(c, m)
 	}
 	if refusal != protocol.OK {
-		l.refuse(c, m.Tag, refusal)
+		l.callers.Refuse(c, m.Tag, refusal)
 	}
 }
 
 func (l *leader) admit(c *caller, r *protocol.Request) protocol.Refusal {
 	m := &intake.Command{
-		Command: book.Command{Caller: c.key, Operator: c.operator, Body: r.Body, Term: r.Term},
-		Member:  c.name, Connector: c.connector, Asker: c, Tag: r.Tag, KeptTag: keptTag(r), Within: r.Within, NotBefore: l.notBefore(c, r.Body),
+		Command: book.Command{Caller: c.Key, Operator: c.Operator, Body: r.Body, Term: r.Term},
+		Member:  c.Name, Connector: c.Connector, Asker: c, Tag: r.Tag, KeptTag: keptTag(r), Within: r.Within, NotBefore: l.notBefore(c, r.Body),
 	}
-	if len(c.replies)+len(c.asPayee) >= maxReplies && !l.intake.Reserved(m) {
+	if c.Swamped() && !l.intake.Reserved(m) {
 		return protocol.Busy
 	}
 	if l.verifyVoid(c, m) || l.verifyReinstate(c, m) || l.recallTransfer(c, m) {
@@ -72,8 +70,6 @@ func (l *leader) admit(c *caller, r *protocol.Request) protocol.Refusal {
 	}
 	return l.intake.Admit(m)
 }
-
-func (c *caller) client(p *protocol.Prepare) string { return intake.Client(c.connector, p) }
 
 // answer finishes commands that will not be logged.
 func (l *leader) answer(commands []*intake.Command) {
@@ -97,17 +93,17 @@ func (l *leader) finish(m *intake.Command, result book.Result) {
 			l.noteFilled(c, result.Escrow)
 		}
 	case protocol.BadSignature:
-		l.checker.Forged(l.now, c.name, 1)
+		l.checker.Forged(l.now, c.Name, 1)
 		if l.intake.Misdirected(m) { // Its escrow was not yet there when we looked.
 			result.Refusal = protocol.NotFound
 		}
 	case protocol.BadCertificate:
-		l.checker.Forged(l.now, c.name, proofs.SealForgery)
+		l.checker.Forged(l.now, c.Name, proofs.SealForgery)
 	}
 	if _, bar := m.Body.(*protocol.Bar); bar && result.Refusal == protocol.OK {
 		l.asker.Barred()
 	}
-	if _, void := m.Body.(*protocol.Void); void && c.connector && result.Escrow != nil {
+	if _, void := m.Body.(*protocol.Void); void && c.Connector && result.Escrow != nil {
 		l.asker.Prompt(result.Escrow.ID)
 		if result.Escrow.State != protocol.Voided {
 			l.noteFilled(c, result.Escrow)
@@ -116,27 +112,35 @@ func (l *leader) finish(m *intake.Command, result book.Result) {
 	if again, ok := m.Body.(*protocol.Reinstate); ok {
 		l.asker.Prompt(again.On(l.ledger.ID)) // Its verdict may have come and gone.
 	}
-	r := reply{Reply: protocol.Reply{Tag: m.Tag, Refusal: result.Refusal}}
+	r := callers.Reply{Reply: protocol.Reply{Tag: m.Tag, Refusal: result.Refusal}}
 	if result.Received != nil {
 		r.Body = result.Received
 	}
 	if result.Escrow != nil {
-		r.Body = new(c.view(result.Escrow, l.book))
-		l.showAhead(c, result.Escrow)
+		r.Body = new(c.View(result.Escrow, l.book))
+		l.callers.ShowAhead(c, result.Escrow)
 	}
 	if concernsRows(m.Body) {
 		l.addTenure(c, &r.Reply)
 	}
-	if claim, ok := m.Body.(*protocol.Claim); ok && l.overtake(c, claim.Escrow, r.Reply) {
+	if claim, ok := m.Body.(*protocol.Claim); ok && l.callers.Overtake(c, claim.Escrow, r.Reply) {
 		return
 	}
 	// No payment waits for a connector to hear that its command simply worked, unless
 	// that was to adopt a charter.
 	_, charter := m.Body.(*protocol.Charter)
-	r.lazy = c.connector && !charter && result == book.Result{}
+	r.Lazy = c.Connector && !charter && result == book.Result{}
 	switch m.Body.(type) {
 	case *protocol.Bar, *protocol.HandBack:
-		r.asPayee = true
+		r.AsPayee = true
 	}
-	l.reply(c, r)
+	l.callers.Reply(c, r)
+}
+
+// keptTag is the tag by which a stream may name the escrow that a request prepares, or zero.
+func keptTag(m *protocol.Request) uint64 {
+	if _, prepare := m.Body.(*protocol.Prepare); prepare && m.Kept {
+		return m.Tag
+	}
+	return 0
 }

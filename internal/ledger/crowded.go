@@ -43,7 +43,7 @@ func (l *leader) noteFilled(c *caller, e *protocol.Escrow) {
 
 // noteRefused changes what is remembered of a slot, if it is a connector's own.
 func (l *leader) noteRefused(c *caller, slot protocol.Slot, change func(*refused)) {
-	if payer := l.book.Holders(slot.Payer); !c.connector || payer == nil || payer.Owner != c.key {
+	if payer := l.book.Holders(slot.Payer); !c.Connector || payer == nil || payer.Owner != c.Key {
 		return
 	}
 	r, id := &l.refusals, slot.On(l.ledger.ID)
@@ -52,12 +52,12 @@ func (l *leader) noteRefused(c *caller, slot protocol.Slot, change func(*refused
 	}
 	note, known := r.escrows[id]
 	if !known {
-		order := append(r.order[c.name], id)
+		order := append(r.order[c.Name], id)
 		if len(order) > maxCrowded {
 			delete(r.escrows, order[0])
 			order = order[1:]
 		}
-		r.order[c.name] = order
+		r.order[c.Name] = order
 	}
 	change(&note)
 	r.escrows[id] = note

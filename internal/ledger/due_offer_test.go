@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/client/ledgerclient"
+	"example.com/relay/internal/ledger/server/callers"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -13,9 +14,9 @@ func TestAWalletThatIsCatchingUpIsSentAnOfferThatIsNearlyDue(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 0).up()
 	carol, wallet := c.member("carol"), c.member("wallet")
-	parked := carol.prepareMany(windowChunks*c.leader().replica.chunk/100, "carol", "1", c.now.Add(time.Hour))
+	parked := carol.prepareMany(callers.WindowChunks*c.leader().replica.chunk/100, "carol", "1", c.now.Add(time.Hour))
 	due := escrow(protocol.Universal, slot("carol", "due"), "1", c.now.Add(time.Minute))
-	due.Terms.Deadline = c.now.Add(answerDue)
+	due.Terms.Deadline = c.now.Add(callers.AnswerDue)
 	carol.ok(due)
 	wallet.client = ledgerclient.New(c.directory.Ledger("L"), new(node.Outbox)) // So it never moves its stream's window.
 	shown := map[protocol.EscrowID]bool{}

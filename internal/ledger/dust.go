@@ -99,7 +99,7 @@ func senderOf(c *intake.Command) (name string, within []string) {
 	var slot *protocol.Slot
 	switch m := c.Body.(type) {
 	case *protocol.Prepare:
-		if slot = &m.Slot; caller.connector {
+		if slot = &m.Slot; caller.Connector {
 			within = []string{m.Route.Origin, strconv.FormatUint(m.Sender, 10)}
 		}
 	case *protocol.Transfer:
@@ -108,10 +108,10 @@ func senderOf(c *intake.Command) (name string, within []string) {
 		slot, within = &m.Slot, []string{"", ""}
 	}
 	switch {
-	case slot == nil || caller.operator:
+	case slot == nil || caller.Operator:
 		return "", nil
-	case caller.wallet:
+	case caller.Wallet:
 		return slot.Payer, nil
 	}
-	return "member " + caller.name, within
+	return "member " + caller.Name, within
 }

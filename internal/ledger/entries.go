@@ -92,23 +92,22 @@ func (l *leader) apply(at raftlog.Position, data []byte) bool {
 	}
 	l.book.Enter(p.entry)
 	for _, c := range p.commands {
-		l.applying, _ = c.Asker.(*caller)
 		l.finish(c, l.carryOut(c))
 	}
-	l.applying = nil
+	l.callers.Applying(nil, 0)
 	l.book.Leave(at.Index, p.entry, data)
 	return true
 }
 
 // carryOut lets a command's tag name only the escrow that it makes. One that it finds in its slot may be of another payment.
 func (l *leader) carryOut(c *intake.Command) book.Result {
+	asker, _ := c.Asker.(*caller)
+	defer l.callers.Applying(asker, 0)
 	if c.TurnedAway {
 		return l.book.TurnAway(&c.Command)
 	}
-	l.keptTag = c.KeptTag
-	result := l.book.Apply(&c.Command)
-	l.keptTag = 0
-	return result
+	l.callers.Applying(asker, c.KeptTag)
+	return l.book.Apply(&c.Command)
 }
 
 // newEntry returns one with no content.
@@ -136,5 +135,11 @@ func (l *leader) changed(e *protocol.Escrow, h *book.Held, payer, payee *book.Ho
 			l.lister.Voted(l.clock, l.directory, roll, e.Terms.Receiver)
 		}
 	}
-	l.publish(e, payer, payee)
+	l.callers.Publish(e, payer, payee)
+}
+
+func (l *leader) adopted(charter *protocol.Charter) {
+	l.asker.Meet(&charter.Committee)
+	l.lister.Meet(l.clock, l.directory, charter.Committee.Identities())
+	l.callers.Adopted(charter)
 }

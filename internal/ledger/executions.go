@@ -60,16 +60,16 @@ func (l *leader) serveFirstReadings(logTime protocol.Instant) {
 		r, _ := f.queue.Pop()
 		l.reads.early.Free(r.kind(), r.cost)
 		m := r.request.Body.(*protocol.Executions)
-		if r.caller.gone {
+		if r.caller.Gone() {
 			continue
 		}
-		if r.caller.mayRead(m.Account, l.book) == protocol.OK && !r.caller.operator {
-			byOwner := l.book.Holders(m.Account).Owner == r.caller.key && !r.caller.waits
+		if r.caller.MayRead(m.Account, l.book) == protocol.OK && !r.caller.Operator {
+			byOwner := l.book.Holders(m.Account).Owner == r.caller.Key && !r.caller.Waits
 			page := l.executions(m, source{}, &work, func(e *store.Record) bool {
 				return logTime.Sub(e.SettledAt) < recent && f.first(reading{e.Cursor, byOwner})
 			})
 			if len(page.Escrows) > 0 || !page.More {
-				l.out.Send(r.caller.name, &protocol.Reply{Tag: r.request.Tag, Body: page})
+				l.out.Send(r.caller.Name, &protocol.Reply{Tag: r.request.Tag, Body: page})
 				continue
 			}
 		}
@@ -93,7 +93,8 @@ func (l *leader) executions(m *protocol.Executions, in source, work *int, wanted
 		if page.More {
 			break
 		}
-		page.Escrows, page.Next = append(page.Escrows, party{}.view(&r.Escrow)), r.Cursor
+		page.Escrows, page.Next = append(page.Escrows, r.Escrow), r.Cursor
+		page.Escrows[len(page.Escrows)-1].Conceal(false, false)
 	}
 	*work += len(page.Escrows)
 	return page

@@ -6,29 +6,22 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/server/callers"
 	"example.com/relay/internal/node"
 )
 
 // This file has a replica read first what claims wait for.
 
 const (
-	// Those whose escrows expire within dueSoon, or as dueWithin says, share dueTime of each round, so that their claims are read as fast as they fall due.
-	dueSoon = 4 * time.Second
+	// Those whose escrows expire soon share dueTime of each round, so that their claims are read as fast as they fall due.
 	dueTime = 8 * time.Millisecond
-	// maxDueWithin bounds the periods that are looked through, if a ledger publishes very long bounds.
-	maxDueWithin = 3 * time.Minute
 	// replicaTime is the same for each other replica: no claim counts until the log has carried it.
 	replicaTime = 6 * time.Millisecond
 )
 
-// dueWithin reaches as far as a claim is pressing, or one that earned no time yet could be in the way of one that is due.
-func (r *Replica) dueWithin() time.Duration {
-	return min(max(dueSoon, r.ledger.Bounds().Pressing()), maxDueWithin)
-}
-
 // favourPayees shares dueTime among those who may soon need to claim, by how many claims they may have.
 func (r *Replica) favourPayees() {
-	payees, total := r.book.FallingDue(r.clock, r.dueWithin())
+	payees, total := r.book.FallingDue(r.clock, callers.DueWithin(r.ledger.Bounds()))
 	r.favoured = r.favoured[:0]
 	for _, account := range slices.Sorted(maps.Keys(payees)) {
 		holders := r.book.Holders(account)

@@ -42,13 +42,11 @@ func (l *leader) tickHeads() {
 	if l.awaitingWitnesses() || l.ticks-l.heads.toldTick < tellTicks {
 		return
 	}
-	for _, c := range l.watchers.all {
-		if l.heads.told[c.name] < l.book.History().Head().Index && !l.mayWait(c) { // Then one comes with its changes.
+	for _, c := range l.callers.Watching() {
+		if l.heads.told[c.Name] < l.book.History().Head().Index && !l.callers.MayWait(c) { // Then one comes with its changes.
 			l.heads.toldTick = l.ticks
-			l.sendSignedHead(c.name)
-			if c.stream.next != nil { // It is woken anyway.
-				l.changes(c, true)
-			}
+			l.sendSignedHead(c.Name)
+			l.callers.Hasten(c) // It is woken anyway.
 		}
 	}
 }

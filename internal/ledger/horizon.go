@@ -108,30 +108,3 @@ func (l *leader) markTime(now, logTime protocol.Instant) {
 		l.enter(now, e, nil)
 	}
 }
-
-// skipForgotten finds the streams that are too far behind to be brought up to date.
-func (l *leader) skipForgotten() {
-	for i := 0; i < len(l.watchers.behind); {
-		if c := l.watchers.behind[i]; c.stream.cursor < l.store.From() {
-			l.skipToFloor(c)
-		} else {
-			i++
-		}
-	}
-}
-
-// skipToFloor begins a stream again, and tells its watcher that it has missed some changes.
-func (l *leader) skipToFloor(c *caller) {
-	w, windowed := c.stream.Watch, c.stream.backlog.windowed
-	w.After, w.Held = max(l.book.Floor().Cursor, l.store.From()), true
-	l.watch(c, &w)
-	if l.changes(c, true).Missed = true; windowed {
-		l.taken(c, &protocol.Taken{Stream: w.Stream})
-	}
-}
-
-// markedBeyond reports whether a stream should be told the cursor, so that it does not fall beyond the horizon by being quiet.
-func (l *leader) markedBeyond(s *stream) bool {
-	cursor, _ := l.book.Marked()
-	return s.cursor < cursor
-}

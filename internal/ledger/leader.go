@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/server/callers"
 	"example.com/relay/internal/ledger/server/intake"
 	"example.com/relay/internal/ledger/server/listing"
 	"example.com/relay/internal/ledger/server/proofs"
@@ -14,7 +15,6 @@ import (
 	"example.com/relay/internal/ledger/server/verdicts"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // A leader is what a replica has in hand for one term of leading.
@@ -25,10 +25,7 @@ type leader struct {
 	ticks int
 	now   protocol.Instant // Of the latest input or round, by our own clock.
 
-	callers map[protocol.PublicKey]*caller   // By seatOf.
-	waiting map[protocol.PublicKey][]*caller // Those of them that are waiting nodes, by identity.
-	owed    []*caller                        // Those with something to be sent.
-
+	callers  *callers.Set
 	intake   *intake.Queue
 	checker  *proofs.Checker
 	verdicts *verdicts.Desk
@@ -39,8 +36,6 @@ type leader struct {
 	proposals []proposal       // In the log and not yet applied, in order.
 	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
 	entered   protocol.Instant // When the last was made.
-	applying  *caller          // Whose command is being applied.
-	keptTag   uint64           // That command's tag, if it is a Prepare that the caller has Kept.
 	writer    book.Writer
 
 	concludeAt int // The tick before which it proposes no further Conclude.
@@ -49,7 +44,6 @@ type leader struct {
 	asked map[string]time.Duration // The beats that notaries have asked for.
 
 	reads     reads
-	watchers  watchers
 	service   service
 	heads     heads
 	witnesses witnesses
@@ -59,38 +53,17 @@ type leader struct {
 	absent map[string]int // The tick at which the link ended with each connector that has an account.
 }
 
-// A caller is a member on one link. Tags mean nothing on the next, so a caller
-// that is gone gets no more replies.
-type caller struct {
-	name      string
-	key       protocol.PublicKey // Its firm's identity, which is what owns accounts.
-	link      protocol.PublicKey
-	operator  bool
-	connector bool
-	wallet    bool // This ledger's own.
-	origin    bool // Another ledger's wallet.
-	waits     bool // For a wallet or a connector. It may read as that does, and claim.
-	gone      bool
-	narrow    int // What its last Narrow asked for.
-
-	stream  *stream
-	replies []reply
-	asPayee []reply // Those that wait for the stream to be complete.
-	isOwed  bool
-}
-
-type reply struct {
-	protocol.Reply
-	lazy bool
-	// asPayee says that it speaks of escrows that pay the caller, and so must follow all that the stream has yet to catch up with.
-	asPayee bool
-}
+type caller = callers.Caller
 
 func newLeader(r *Replica) *leader {
-	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, watchers: newWatchers()}
+	l := &leader{Replica: r, term: r.group.Term()}
 	_, l.reign = draw(r.seed, l.term)
 	l.absent, l.asked = map[string]int{}, map[string]time.Duration{}
-	l.waiting = map[protocol.PublicKey][]*caller{}
+	l.callers = callers.New(callers.Options{
+		Book: r.book, Store: r.store, Out: &r.out, Chunk: r.chunk, TickEvery: TickEvery,
+		WantBarrier: func(c *caller) { l.reads.waiting = append(l.reads.waiting, read{caller: c}) },
+	})
+	l.callers.Reload(r.directory, r.key)
 	l.heads.told, l.witnesses = map[string]uint64{}, l.newWitnesses()
 	r.book.ClearMarks()
 	l.intake, l.checker = intake.New(r.book, r.group, r.chunk), proofs.New(r.book)
@@ -109,9 +82,10 @@ func newLeader(r *Replica) *leader {
 
 func (l *leader) step(now protocol.Instant, from string, input any) {
 	l.now = now
+	l.callers.SetNow(now, l.strain.Lag())
 	if _, ok := input.(node.Tick); ok {
 		l.ticks++
-		l.tickStreams()
+		l.callers.Tick()
 		l.tickHeads()
 		l.tickBeat()
 		l.reads.first.tick(l.ticks)
@@ -134,7 +108,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	case member.For != "":
 	case !down:
 		l.service.hear(now, from, input)
-	case l.callers[member.Identity()] != nil:
+	case l.callers.Has(member):
 		l.service.linked = false
 	}
 	if !l.mayServe(member, input) {
@@ -142,21 +116,21 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	}
 	switch m := input.(type) {
 	case node.Down:
-		l.forget(seatOf(member))
+		l.forget(l.callers.Lose(member))
 		l.asker.Lose(from)
 		l.loseBeat(from)
 		if l.hasConnector(from) {
 			l.absent[from] = l.ticks
 		}
 	case *protocol.GetEras:
-		l.out.Send(l.caller(member).name, &protocol.Eras{Eras: l.book.Eras()})
+		l.out.Send(l.caller(member).Name, &protocol.Eras{Eras: l.book.Eras()})
 		l.sendSignedHead(from)
 	case *protocol.Watch:
-		l.watch(l.caller(member), m)
-		if c := l.caller(member); c.wallet || c.connector {
-			l.lister.Watched(now, c.name, c.wallet)
+		l.callers.Watch(l.caller(member), m)
+		if c := l.caller(member); c.Wallet || c.Connector {
+			l.lister.Watched(now, c.Name, c.Wallet)
 		}
-		if c := l.caller(member); c.wallet {
+		if c := l.caller(member); c.Wallet {
 			l.tellBeat(c)
 		}
 	case *protocol.Beat:
@@ -166,9 +140,9 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	case *protocol.Listing:
 		l.lister.Hear(now, l.directory, from, m)
 	case *protocol.Taken:
-		l.taken(l.caller(member), m)
+		l.callers.Taken(l.caller(member), m)
 	case *protocol.Narrow:
-		l.caller(member).setNarrow(m.Limit())
+		l.caller(member).SetNarrow(m.Limit())
 	case *protocol.Verdicts:
 		l.verdicts.Verdicts(now, member, m)
 	case *protocol.Votes:
@@ -203,50 +177,29 @@ func (l *leader) callAbsent() {
 	}
 }
 
-// seatOf is a member's identity, unless it is a waiting node, which shares that with its partner.
-func seatOf(m *config.Member) protocol.PublicKey {
-	if m.For != "" {
-		return m.Key
-	}
-	return m.Identity()
-}
-
 func (l *leader) caller(m *config.Member) *caller {
-	c := l.callers[seatOf(m)]
-	if c == nil {
-		c = &caller{name: m.Name, key: m.Identity(), link: m.Key, operator: m.Name == l.ledger.Operator, connector: m.Role == config.Connector}
-		c.wallet = m.Role == config.Wallet && m.Ledger == l.ledger.ID
-		c.origin = m.Role == config.Wallet && !c.wallet
-		l.callers[seatOf(m)], l.heads.told[m.Name] = c, 0
-		if c.waits = m.For != ""; c.waits {
-			l.waiting[c.key] = append(l.waiting[c.key], c)
-		}
+	c, isNew := l.callers.Of(m)
+	if isNew {
+		l.heads.told[m.Name] = 0
 	}
 	return c
 }
 
-func (l *leader) forget(identity protocol.PublicKey) {
-	if c := l.callers[identity]; c != nil {
-		c.gone, c.replies, c.asPayee = true, nil, nil
-		l.unwatch(c)
-		l.witnesses.forget(c.name)
-		delete(l.heads.told, c.name)
-		l.lister.Meter.Forget(c.name)
-		l.reads.queue.Drop(c.name)
-		l.reads.queue.Drop(pages, c.name)
-		delete(l.callers, identity)
-		if c.waits {
-			l.waiting[c.key] = slices.DeleteFunc(l.waiting[c.key], func(other *caller) bool { return other == c })
-		}
+// forget is for a caller that has gone, or nil.
+func (l *leader) forget(c *caller) {
+	if c != nil {
+		l.witnesses.forget(c.Name)
+		delete(l.heads.told, c.Name)
+		l.lister.Meter.Forget(c.Name)
+		l.reads.queue.Drop(c.Name)
+		l.reads.queue.Drop(pages, c.Name)
 	}
 }
 
 // review brings what the leader knows of members into line with a new directory.
 func (l *leader) review() {
-	for identity, c := range l.callers {
-		if m := l.directory.Holder(c.link); m == nil || m.Name != c.name {
-			l.forget(identity)
-		}
+	for _, c := range l.callers.Reload(l.directory, l.key) {
+		l.forget(c)
 	}
 	l.asker.Reload(l.directory)
 	l.verdicts.Reload(l.directory)
@@ -255,6 +208,7 @@ func (l *leader) review() {
 func (l *leader) ready(now protocol.Instant) {
 	logTime := max(l.lagTime(l.group.Time(now)), l.book.Now())
 	l.now = now
+	l.callers.SetNow(now, l.strain.Lag())
 	l.intake.SetChunk(max(l.portion.of(l.chunk), min(l.chunk, leastEntry)))
 	if !l.judgeHeads(now) {
 		return
@@ -276,15 +230,9 @@ func (l *leader) ready(now protocol.Instant) {
 	if !l.awaitingWitnesses() {
 		l.asker.Ask(now, l.group.Time(now))
 	}
-	l.catchUp(now)
-	l.drainBacklogs()
-	l.giveNotices()
+	l.callers.Ready(l.portion.of(maxScan))
 	l.lister.Ready(now, l.strain)
-	for _, c := range l.owed {
-		c.isOwed = false
-		l.flush(c)
-	}
-	l.owed = l.owed[:0]
+	l.callers.Flush()
 	l.wakeToTick(now)
 }
 
@@ -302,54 +250,5 @@ func (l *leader) queueExpired(now, logTime protocol.Instant) {
 	l.intake.Expire(logTime)
 	if next := l.book.NextExpiry(); next != 0 {
 		l.out.WakeAt(now.Add(max(next.Sub(logTime), time.Microsecond)))
-	}
-}
-
-// reply answers a request, after any changes so far.
-func (l *leader) reply(c *caller, r reply) {
-	if !c.gone {
-		c.replies = append(c.replies, r)
-		l.owe(c)
-	}
-}
-
-// refuse answers at once a request that has not been looked into.
-func (l *leader) refuse(c *caller, tag uint64, refusal protocol.Refusal) {
-	l.out.Send(c.name, &protocol.Reply{Tag: tag, Refusal: refusal})
-}
-
-func (l *leader) owe(c *caller) {
-	if !c.isOwed {
-		c.isOwed, l.owed = true, append(l.owed, c)
-	}
-}
-
-func (l *leader) flush(c *caller) {
-	if c.foldReplies(); l.mayWait(c) {
-		return
-	}
-	l.sendChanges(c)
-	if c.stream != nil && c.stream.catchingUp() {
-		return // The changes that the replies must follow are still to come.
-	}
-	if c.stream == nil || !c.stream.incomplete() {
-		c.replies, c.asPayee = append(c.replies, c.asPayee...), nil
-	}
-	for _, r := range c.replies {
-		if r.asPayee && c.stream != nil && c.stream.incomplete() {
-			c.asPayee = append(c.asPayee, r)
-		} else {
-			l.send(c, new(r.Reply), r.lazy)
-		}
-	}
-	clear(c.replies)
-	c.replies = c.replies[:0]
-}
-
-func (l *leader) send(c *caller, m wire.Value, lazy bool) {
-	if lazy {
-		l.out.SendLazily(c.name, m)
-	} else {
-		l.out.Send(c.name, m)
 	}
 }

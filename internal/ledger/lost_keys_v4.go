@@ -156,7 +156,7 @@ func (l *leader) mayBeLost(c *caller, command wire.Value) protocol.Refusal {
 	if refusal == protocol.OK {
 		return refusal
 	}
-	slot := c.orderSlot(command)
+	slot := orderSlot(c, command)
 	if m, ok := command.(*protocol.Transfer); ok {
 		slot = &m.Slot
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/client/ledgerclient"
+	"example.com/relay/internal/ledger/server/callers"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -16,7 +17,7 @@ func TestAPayeeHasNoticeOfWhatFallsDueHoweverFarBehindItsStream(t *testing.T) {
 	c := newCluster(t, 1, 0).up()
 	carol, wallet := c.member("carol"), c.member("wallet")
 	carol.client = ledgerclient.New(c.directory.Ledger("L"), new(node.Outbox)) // Its answers go nowhere.
-	early := wallet.prepareMany(1, "1", "carol", c.now.Add(dueSoon))[0]
+	early := wallet.prepareMany(1, "1", "carol", c.now.Add(callers.DueSoon))[0]
 	noticed, shown := map[protocol.EscrowID]int{}, map[protocol.EscrowID]bool{}
 	var settled []protocol.EscrowID
 	carol.hear = func(_ string, input any) {
@@ -32,12 +33,12 @@ func TestAPayeeHasNoticeOfWhatFallsDueHoweverFarBehindItsStream(t *testing.T) {
 	}
 	carol.tell(c.leader(), &protocol.Watch{After: protocol.Present, Held: true})
 	carol.tell(c.leader(), &protocol.Taken{})
-	parked := wallet.prepareMany(windowChunks*c.leader().replica.chunk/600, "1", "carol", c.now.Add(time.Hour))
+	parked := wallet.prepareMany(callers.WindowChunks*c.leader().replica.chunk/600, "1", "carol", c.now.Add(time.Hour))
 	expiry := c.now.Add(30 * time.Second)
 	later := wallet.prepareMany(2, "1", "carol", expiry)
-	late := wallet.prepareMany(1, "1", "carol", c.now.Add(dueSoon))[0]
+	late := wallet.prepareMany(1, "1", "carol", c.now.Add(callers.DueSoon))[0]
 	wallet.ok(claim(later[1]))
-	c.pass(expiry.Sub(c.now) - c.leader().replica.dueWithin() + TickEvery)
+	c.pass(expiry.Sub(c.now) - callers.DueWithin(c.leader().replica.ledger.Bounds()) + TickEvery)
 
 	if shown[later[0].On("L")] || shown[late.On("L")] {
 		t.Fatalf("set-up: %d escrows have not put the stream behind", len(parked))
@@ -60,7 +61,7 @@ func TestAPayeeKeepsTheTimeOfEscrowsThatAnotherSettles(t *testing.T) {
 	wallet := c.member("wallet")
 	wallet.ok(claim(wallet.prepareMany(1, "1", "carol", c.now.Add(time.Minute))[0]))
 	for _, want := range []bool{true, false} {
-		c.pass(dueSoon - 2*TickEvery)
+		c.pass(callers.DueSoon - 2*TickEvery)
 		if got := c.leader().replica.Ready(c.now).Favoured; slices.Contains(got, node.Favour{Sender: "carol", Time: dueTime}) != want {
 			t.Errorf("it favours %v", got)
 		}

@@ -8,14 +8,15 @@ import (
 	"example.com/relay/internal/ledger/native/archive"
 	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/internal/ledger/native/store"
+	"example.com/relay/internal/ledger/server/callers"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
 const (
 	maxReads     = 4096 // The cost of those waiting, for each caller and kind.
-	maxScan      = 2048 // Escrows looked at for one page of a stream or an export,
-	maxPage      = 512  // and for one that any member can ask for.
+	maxScan      = callers.MaxScan
+	maxPage      = callers.MaxPage
 	maxBalances  = 16384
 	defaultLimit = 100
 	// readsPerRound is how many escrows are read in a round, of which a commit takes several. After a power cut each goes to the disk.
@@ -53,7 +54,7 @@ type read struct {
 func (r *read) kind() string { return r.path[0] + " " + r.path[1] }
 
 func (l *leader) queueRead(c *caller, m *protocol.Request) {
-	who, what, account, cost, stale := c.name, "slot", "", 1, false
+	who, what, account, cost, stale := c.Name, "slot", "", 1, false
 	switch body := m.Body.(type) {
 	case *protocol.GetBalance:
 		account, stale = body.Account, body.Stale
@@ -63,8 +64,8 @@ func (l *leader) queueRead(c *caller, m *protocol.Request) {
 		what = "probe"
 	case *protocol.History:
 		what, account, cost = "page", body.Account, pageCost
-		if !c.wallet {
-			who, what = pages, c.name
+		if !c.Wallet {
+			who, what = pages, c.Name
 		}
 	case *protocol.GetTenure, *protocol.List:
 		what = "rows"
@@ -77,13 +78,13 @@ func (l *leader) queueRead(c *caller, m *protocol.Request) {
 	}
 	switch {
 	case len(account) > protocol.MaxName:
-		l.refuse(c, m.Tag, protocol.UnknownAccount)
+		l.callers.Refuse(c, m.Tag, protocol.UnknownAccount)
 	case l.reads.early.Held(who+" "+what)+l.reads.queue.Cost(who, what) >= maxReads:
-		l.refuse(c, m.Tag, protocol.Busy)
+		l.callers.Refuse(c, m.Tag, protocol.Busy)
 	case forSignatures(m.Body):
 		l.reads.early.Take(who+" "+what, cost)
-		l.reads.first.queue.Push(read{c, m, [3]string{who, what, account}, cost}, 1, c.name)
-	case stale && c.stream != nil && c.stream.barrier == barrierPassed:
+		l.reads.first.queue.Push(read{c, m, [3]string{who, what, account}, cost}, 1, c.Name)
+	case stale && c.Confirmed():
 		l.reads.queue.Push(read{c, m, [3]string{who, what, account}, cost}, cost, who, what, account)
 	default:
 		l.reads.early.Take(who+" "+what, cost)
@@ -107,7 +108,7 @@ func (l *leader) serveReads(logTime protocol.Instant) {
 		reply, work, loaded := &protocol.Reply{Tag: r.request.Tag}, 0, l.store.Loaded()
 		reply.Body, reply.Refusal = l.read(r.caller, r.request.Body, source{}, logTime, &work)
 		work += (l.store.Loaded() - loaded) / loadedPerRead
-		l.out.Send(r.caller.name, reply)
+		l.out.Send(r.caller.Name, reply)
 		if work > r.cost {
 			l.reads.queue.Charge(work-r.cost, r.path[:]...)
 		}
@@ -131,11 +132,11 @@ func (l *leader) passBarriers() {
 				continue
 			}
 			if _, ok := next.request.Body.(*protocol.Executions); ok {
-				r.first.queue.Push(next, 1, next.caller.name)
+				r.first.queue.Push(next, 1, next.caller.Name)
 				continue
 			}
 			r.early.Free(next.kind(), next.cost)
-			if !next.caller.gone {
+			if !next.caller.Gone() {
 				r.queue.Push(next, next.cost, next.path[:]...)
 			}
 		}
@@ -146,15 +147,15 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 	*work++
 	switch m := request.(type) {
 	case *protocol.GetBalance:
-		if refusal := c.mayRead(m.Account, l.book); refusal != protocol.OK {
+		if refusal := c.MayRead(m.Account, l.book); refusal != protocol.OK {
 			return nil, refusal
 		}
 		balance := l.book.Statement(m.Account)
-		balance.Watched = !c.operator && l.book.Holders(m.Account).Owner != c.key
-		balance.Shown = l.shownTo(c, m.Account)
+		balance.Watched = !c.Operator && l.book.Holders(m.Account).Owner != c.Key
+		balance.Shown = l.callers.ShownTo(c, m.Account)
 		return &balance, protocol.OK
 	case *protocol.Find:
-		if refusal := c.mayRead(m.Payer, l.book); refusal != protocol.OK {
+		if refusal := c.MayRead(m.Payer, l.book); refusal != protocol.OK {
 			return nil, refusal
 		}
 		e := in.one(l.book.LatestKept(m))
@@ -163,7 +164,7 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 		}
 		if e != nil {
 			*work += e.Attempt
-			return new(c.view(e, l.book)), protocol.OK
+			return new(c.View(e, l.book)), protocol.OK
 		}
 		if m.Sure && m.Time == 0 && l.undatedKeys() != protocol.OK {
 			return nil, l.undatedKeys() // An earlier release may have lost its key.
@@ -180,7 +181,7 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 		}
 		return l.refusals.explain(m, s, l.spaceLevel()), protocol.OK
 	case *protocol.History:
-		if refusal := c.mayRead(m.Account, l.book); m.Account != "" && refusal != protocol.OK {
+		if refusal := c.MayRead(m.Account, l.book); m.Account != "" && refusal != protocol.OK {
 			return nil, refusal
 		}
 		w, _ := walkOf(m)
@@ -193,22 +194,22 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 		}
 		return l.page(c, l.untilEnd(m, in.walk(l.Replica, w)), w, limit, maxPage, work), protocol.OK
 	case *protocol.ReadHops:
-		if refusal := c.mayRead(m.Account, l.book); refusal != protocol.OK {
+		if refusal := c.MayRead(m.Account, l.book); refusal != protocol.OK {
 			return nil, refusal
 		}
 		return l.hops(m, in, work), protocol.OK
 	case *protocol.ListAccounts:
-		if !c.wallet && !c.operator {
+		if !c.Wallet && !c.Operator {
 			return nil, protocol.NotAuthorized
 		}
-		if *work += pageCost; c.operator {
+		if *work += pageCost; c.Operator {
 			return l.book.Owned(protocol.PublicKey{}, m.After, accountsPerPage), protocol.OK
 		}
-		return l.book.Owned(c.key, m.After, accountsPerPage), protocol.OK
+		return l.book.Owned(c.Key, m.After, accountsPerPage), protocol.OK
 	case *protocol.GetBreaks:
 		return l.breaks(c, m, work)
 	case *protocol.Executions:
-		if refusal := c.mayRead(m.Account, l.book); refusal != protocol.OK {
+		if refusal := c.MayRead(m.Account, l.book); refusal != protocol.OK {
 			return nil, refusal
 		}
 		return l.executions(m, in, work, func(*store.Record) bool { return true }), protocol.OK
@@ -277,11 +278,11 @@ func (r *Replica) page(c *caller, records iter.Seq[*store.Record], w archive.Wal
 			page.More = r.goesOn(w, record)
 			break
 		}
-		if !c.party(&record.Escrow, r.book).any() {
+		if !c.Sees(&record.Escrow, r.book) {
 			continue
 		}
 		record.Certificate = r.store.Certificate(record)
-		page.Escrows, size = append(page.Escrows, c.view(&record.Escrow, r.book)), size+book.Size(&record.Escrow)
+		page.Escrows, size = append(page.Escrows, c.View(&record.Escrow, r.book)), size+book.Size(&record.Escrow)
 		if id := record.Terms.Committee; record.Terms.Mode == protocol.Atomic && !slices.Contains(committees, id) {
 			charter := r.book.Charter(id)
 			committees, page.Charters, size = append(committees, id), append(page.Charters, *charter), size+book.Size(charter)
@@ -291,31 +292,11 @@ func (r *Replica) page(c *caller, records iter.Seq[*store.Record], w archive.Wal
 	return page
 }
 
-func (c *caller) mayRead(account string, b *book.Book) protocol.Refusal {
-	switch holders := b.Holders(account); {
-	case holders == nil && !(c.operator && account == protocol.Mint):
-		return protocol.UnknownAccount
-	case c.operator || holders.Include(c.key):
-		return protocol.OK
-	case b.Balance(account).Standing == protocol.Closed:
-		return protocol.UnknownAccount
+// confirmStreams tells the streams that wait for a barrier that it has been raised, or passed.
+func (l *leader) confirmStreams(passed bool) {
+	for _, r := range l.reads.behind {
+		if r.request == nil {
+			l.callers.Confirm(r.caller, passed)
+		}
 	}
-	return protocol.NotAuthorized
-}
-
-// A party says which sides of an escrow a caller may see. The operator may see both.
-type party struct{ payer, payee bool }
-
-func (p party) any() bool { return p.payer || p.payee }
-
-func (c *caller) party(e *protocol.Escrow, b *book.Book) party {
-	return party{c.operator || b.Holders(e.Payer).Include(c.key), c.operator || b.Holders(e.Payee).Include(c.key)}
-}
-
-func (c *caller) view(e *protocol.Escrow, b *book.Book) protocol.Escrow { return c.party(e, b).view(e) }
-
-func (p party) view(e *protocol.Escrow) protocol.Escrow {
-	view := *e
-	view.Conceal(p.payer, p.payee)
-	return view
 }

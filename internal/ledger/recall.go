@@ -179,15 +179,15 @@ func (l *leader) readArchive(c *caller, m *protocol.Request) bool {
 		return false
 	}
 	account := accountRead(m.Body)
-	return (account == "" || c.mayRead(account, l.book) == protocol.OK) && l.fetchFor(c.name, m.Body, func(found source, refusal protocol.Refusal) {
-		if l.leader != l || c.gone {
+	return (account == "" || c.MayRead(account, l.book) == protocol.OK) && l.fetchFor(c.Name, m.Body, func(found source, refusal protocol.Refusal) {
+		if l.leader != l || c.Gone() {
 			return
 		}
 		reply := &protocol.Reply{Tag: m.Tag, Refusal: refusal}
 		if refusal == protocol.OK {
 			reply.Body, reply.Refusal = l.read(c, m.Body, found, max(l.lagTime(l.group.Time(l.clock)), l.book.Now()), new(0))
 		}
-		l.out.Send(c.name, reply)
+		l.out.Send(c.Name, reply)
 	})
 }
 
@@ -205,7 +205,7 @@ func (r *Replica) exportArchive(from string, m *protocol.Request) bool {
 
 func (r *Replica) export(m *protocol.Export, in source) *protocol.Page {
 	w, _ := walkOf(m)
-	return r.page(&caller{operator: true}, r.book.ChangesAmong(m.After, in.walk(r, w)), w, maxScan, maxScan, new(0))
+	return r.page(&caller{Operator: true}, r.book.ChangesAmong(m.After, in.walk(r, w)), w, maxScan, maxScan, new(0))
 }
 
 // verifyVoid reports whether a command must wait for the archive. That is a Void which the book would take to be too old, though its slot
@@ -228,7 +228,7 @@ func (l *leader) verifyVoid(c *caller, m *intake.Command) bool {
 // verifyReinstate is verifyVoid for a connector's lost hop. If two ledgers are restored, the connector may be repaid on the other long after this one has finished.
 func (l *leader) verifyReinstate(c *caller, m *intake.Command) bool {
 	again, ok := m.Body.(*protocol.Reinstate)
-	if !ok || !c.connector || again.Payer != c.name || !l.book.Window().Covers(&again.Terms) || !l.book.MayHaveForgotten(again) {
+	if !ok || !c.Connector || again.Payer != c.Name || !l.book.Window().Covers(&again.Terms) || !l.book.MayHaveForgotten(again) {
 		return false
 	}
 	find := again.Find()
@@ -247,7 +247,7 @@ func (l *leader) admitAfter(c *caller, m *intake.Command, find *protocol.Find, a
 			refusal = l.intake.Admit(m)
 		}
 		if refusal != protocol.OK {
-			l.refuse(c, m.Tag, refusal)
+			l.callers.Refuse(c, m.Tag, refusal)
 		}
 	})
 }
@@ -263,9 +263,9 @@ func (l *leader) recallTransfer(c *caller, m *intake.Command) bool {
 		if refusal == protocol.Busy {
 			reply.Refusal = refusal
 		} else if e != nil && e.Slot == transfer.Slot {
-			reply.Body, reply.Refusal = new(c.view(e, l.book)), book.Repeats(transfer, e)
+			reply.Body, reply.Refusal = new(c.View(e, l.book)), book.Repeats(transfer, e)
 		}
-		l.out.Send(c.name, reply)
+		l.out.Send(c.Name, reply)
 	})
 	return true
 }
@@ -273,11 +273,11 @@ func (l *leader) recallTransfer(c *caller, m *intake.Command) bool {
 // lastUnder finds a key's last record, in the store or the archive. It does not call done if the caller or this leader has gone by then.
 func (l *leader) lastUnder(c *caller, find *protocol.Find, done func(*protocol.Escrow, protocol.Refusal)) {
 	fetched := func(found source, refusal protocol.Refusal) {
-		if l.leader == l && !c.gone {
+		if l.leader == l && !c.Gone() {
 			done(found.one(l.book.LatestKept(find)), refusal)
 		}
 	}
-	if !l.fetchFor(c.name, find, fetched) {
+	if !l.fetchFor(c.Name, find, fetched) {
 		fetched(source{}, protocol.OK)
 	}
 }

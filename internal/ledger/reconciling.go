@@ -121,25 +121,25 @@ func (l *leader) tickReconciling() {
 }
 
 // authorize checks who gives a command of reconciling, and names that member in it. The book knows no names.
-func (c *caller) authorize(command wire.Value) protocol.Refusal {
+func authorize(c *caller, command wire.Value) protocol.Refusal {
 	allowed := true
 	switch m := command.(type) {
 	case *protocol.Reinstate:
-		allowed, m.By = c.connector || c.wallet, c.name
+		allowed, m.By = c.Connector || c.Wallet, c.Name
 	case *protocol.Break:
-		if allowed, m.By = c.connector, c.name; m.Kind == protocol.Undelivered {
-			allowed = c.origin
+		if allowed, m.By = c.Connector, c.Name; m.Kind == protocol.Undelivered {
+			allowed = c.Origin
 		} else if m.Kind == protocol.InDoubt {
-			allowed = c.origin || c.connector
+			allowed = c.Origin || c.Connector
 		}
 	case *protocol.Reconciled:
-		allowed, m.Connector = c.connector || c.origin || c.wallet, c.name
+		allowed, m.Connector = c.Connector || c.Origin || c.Wallet, c.Name
 	case *protocol.Waive, *protocol.Settle, *protocol.Prove:
-		allowed = c.operator
+		allowed = c.Operator
 	case *protocol.Administer:
-		allowed = c.wallet || c.operator
+		allowed = c.Wallet || c.Operator
 	case *protocol.Pool:
-		allowed = c.wallet
+		allowed = c.Wallet
 	}
 	if !allowed {
 		return protocol.NotAuthorized
@@ -212,10 +212,10 @@ func (l *leader) hops(m *protocol.ReadHops, in source, work *int) *protocol.Hops
 
 // breaks answers GetBreaks.
 func (l *leader) breaks(c *caller, m *protocol.GetBreaks, work *int) (wire.Value, protocol.Refusal) {
-	by := c.name
-	if c.operator || c.wallet {
+	by := c.Name
+	if c.Operator || c.Wallet {
 		by = ""
-	} else if !c.connector {
+	} else if !c.Connector {
 		return nil, protocol.NotAuthorized
 	}
 	answer := l.progress()

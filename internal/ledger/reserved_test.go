@@ -8,6 +8,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/server/callers"
 	"example.com/relay/internal/ledger/server/intake"
 	"example.com/relay/internal/ledger/server/proofs"
 	"example.com/relay/internal/node"
@@ -142,8 +143,8 @@ func TestThoseWithClaimsFallingDueAreReadFirst(t *testing.T) {
 	c := newCluster(t, 1, 0).up()
 	c.openColluders()
 	c.member("carol").ok(&protocol.GetBalance{Account: "carol"})
-	c.member("wallet").prepareMany(3, "1", "carol", c.now.Add(dueSoon))
-	c.member("m0").prepareMany(1, "m0", "m0", c.now.Add(dueSoon))
+	c.member("wallet").prepareMany(3, "1", "carol", c.now.Add(callers.DueSoon))
+	c.member("m0").prepareMany(1, "m0", "m0", c.now.Add(callers.DueSoon))
 	c.member("m1").prepareMany(9, "m1", "m1", c.now.Add(time.Hour))
 	c.pass(2 * TickEvery)
 	want := []node.Favour{{Sender: "L/0", Time: replicaTime}, {Sender: "carol", Time: dueTime * 3 / 4}, {Sender: "m0", Time: dueTime / 4}}

@@ -32,7 +32,7 @@ func (l *leader) rowLimits(level space.Level) rows.Limits {
 }
 
 func (l *leader) tenure(c *caller, now protocol.Instant) *protocol.Tenure {
-	return l.book.Rows.Tenure(c.key, now, l.rowLimits(l.spaceLevel()))
+	return l.book.Rows.Tenure(c.Key, now, l.rowLimits(l.spaceLevel()))
 }
 
 // addTenure completes the reply to a command that concerns rows.
@@ -45,7 +45,7 @@ func (l *leader) addTenure(c *caller, r *protocol.Reply) {
 }
 
 func (l *leader) readRows(c *caller, request wire.Value, now protocol.Instant, work *int) (wire.Value, protocol.Refusal) {
-	if m := l.directory.Member(c.name); !c.wallet && (m == nil || !c.waits || m.For != l.ledger.Wallet) {
+	if m := l.directory.Member(c.Name); !c.Wallet && (m == nil || !c.Waits || m.For != l.ledger.Wallet) {
 		return nil, protocol.NotAuthorized
 	}
 	list, ok := request.(*protocol.List)
@@ -53,14 +53,14 @@ func (l *leader) readRows(c *caller, request wire.Value, now protocol.Instant, w
 		return l.tenure(c, now), protocol.OK
 	}
 	if list.Since != 0 {
-		page := l.book.Rows.Changes(c.key, *l.tenure(c, now), list.Since, l.chunk)
+		page := l.book.Rows.Changes(c.Key, *l.tenure(c, now), list.Since, l.chunk)
 		if page == nil {
 			return nil, protocol.NotFound
 		}
 		*work += len(page.Rows) / 4 // Most are still in memory.
 		return page, protocol.OK
 	}
-	page := l.book.Rows.List(c.key, list, l.chunk)
+	page := l.book.Rows.List(c.Key, list, l.chunk)
 	page.Tenure = *l.tenure(c, now)
 	*work += len(page.Rows) / 16 // They lie side by side, and are not decoded.
 	return page, protocol.OK

@@ -1,6 +1,7 @@
 // Package ledger is one replica of a ledger.
 //
 //	ledger       who is asking, what they may see, and the leader's own duties
+//	callers      the members that call a leader, their streams and their replies
 //	intake       the commands that wait for the log, and their turns
 //	proofs       the checking of their signatures
 //	verdicts     notaries' votes, made into certificates

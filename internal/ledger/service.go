@@ -51,20 +51,20 @@ func (s *service) hear(now protocol.Instant, from string, input any) {
 // soundCallers tells a quiet ledger from one that is cut off. Any answer will do. It asks the connectors in turn,
 // and the wallet each time, or a few connectors could make up a break by their silence. With no wallet to ask, it asks the last speaker.
 func (l *leader) soundCallers(now protocol.Instant) {
-	s, all := &l.service, l.watchers.all
+	s, all := &l.service, l.callers.Watching()
 	if now.Sub(s.heard).Abs() < 2*TickEvery {
 		return
 	}
 	if !s.linked {
 		s.sounded = cmp.Or(s.sounded, now) // Nobody may be left to ask.
-	} else if !slices.ContainsFunc(all, func(c *caller) bool { return c.wallet || c.connector }) {
+	} else if !slices.ContainsFunc(all, func(c *caller) bool { return c.Wallet || c.Connector }) {
 		s.sounded = 0 // Whoever owed the answer has stopped watching.
 	}
-	noWallet := !slices.ContainsFunc(all, func(c *caller) bool { return c.wallet })
+	noWallet := !slices.ContainsFunc(all, func(c *caller) bool { return c.Wallet })
 	for i, c := range all {
-		if c.wallet || c.connector && (i == l.ticks%len(all) || noWallet && c.name == s.speaker) {
+		if c.Wallet || c.Connector && (i == l.ticks%len(all) || noWallet && c.Name == s.speaker) {
 			s.sounded = cmp.Or(s.sounded, now)
-			l.out.Send(c.name, &protocol.Echo{})
+			l.out.Send(c.Name, &protocol.Echo{})
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/ledger/server/callers"
 	"example.com/relay/protocol"
 )
 
@@ -59,7 +60,7 @@ func TestNewsDoesNotWaitBehindAnothersDust(t *testing.T) {
 			}
 			c.pass(10 * time.Second)
 
-			inLink := (windowChunks+1)*c.options.ChunkBytes/640 + 1
+			inLink := (callers.WindowChunks+1)*c.options.ChunkBytes/640 + 1
 			if i := place(*shown, forwarded, protocol.Executed); i < 0 || i > inLink {
 				t.Errorf("the execution came after %d changes", i)
 			}

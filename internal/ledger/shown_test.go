@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/client/ledgerclient"
+	"example.com/relay/internal/ledger/server/callers"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -13,7 +14,7 @@ func TestABalanceSaysWhetherItsOlderEscrowsHaveBeenSent(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 0).up()
 	carol, wallet := c.member("carol"), c.member("wallet")
-	carol.prepareMany(windowChunks*c.leader().replica.chunk/100, "carol", "1", c.now.Add(time.Hour))
+	carol.prepareMany(callers.WindowChunks*c.leader().replica.chunk/100, "carol", "1", c.now.Add(time.Hour))
 	wallet.client = ledgerclient.New(c.directory.Ledger("L"), new(node.Outbox)) // So it never moves its stream's window.
 	var got *protocol.Balance
 	wallet.hear = func(_ string, input any) {

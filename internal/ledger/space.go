@@ -109,7 +109,7 @@ func (l *leader) hasSpaceFor(c *intake.Command, level space.Level) bool {
 	case *protocol.Bar:
 		return level < space.AtFloor || l.book.Awaiting(m.Terms.ID()) != nil
 	case *protocol.Void:
-		return level == space.Ample || c.Asker.(*caller).wallet && l.followsRefund(m.Slot)
+		return level == space.Ample || c.Asker.(*caller).Wallet && l.followsRefund(m.Slot)
 	case *protocol.Administer:
 		return level == space.Ample || l.freezes(m, level)
 	case *protocol.Prepare:

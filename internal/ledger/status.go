@@ -104,9 +104,7 @@ func (r *Replica) Status() Status {
 	if r.leader != nil {
 		s.Lacks = r.leader.witnesses.refused()
 		s.Stranded, s.OldKeys = r.leader.asker.Stranded(), r.leader.oldKeys()
-		for _, c := range r.leader.watchers.behind {
-			s.Behind, s.Lag = s.Behind+1, max(s.Lag, s.Cursor-min(c.stream.cursor, s.Cursor))
-		}
+		s.Behind, s.Lag = r.leader.callers.Behind()
 	}
 	return s
 }

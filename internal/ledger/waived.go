@@ -20,7 +20,7 @@ const maxKeyLead = 5 * time.Minute
 // notBefore is the earliest time in the log at which a command keeps to that limit, or zero. The intake judges it, since
 // the refusal is final, and so must rest on the time that a majority of the replicas have reached.
 func (l *leader) notBefore(c *caller, command wire.Value) protocol.Instant {
-	if m, prepares := command.(*protocol.Prepare); prepares && c.wallet && m.Time != 0 && l.directory.Is(m.Payee, config.Connector) {
+	if m, prepares := command.(*protocol.Prepare); prepares && c.Wallet && m.Time != 0 && l.directory.Is(m.Payee, config.Connector) {
 		return m.Time.Add(-maxKeyLead)
 	}
 	return 0
@@ -44,13 +44,13 @@ func (l *leader) doubtsOrder(c *caller, command wire.Value) bool {
 	if m, prepares := command.(*protocol.Prepare); prepares && l.lostUnmarked() { // The ledger may have opened before it had the pool again.
 		return l.book.Escrow(m.On(l.ledger.ID), false) == nil
 	}
-	slot := c.orderSlot(command)
+	slot := orderSlot(c, command)
 	return slot != nil && l.doubtsKey(slot.Time) && l.book.Escrow(slot.On(l.ledger.ID), false) == nil
 }
 
 // orderSlot is nil unless a command is the wallet's, and prepares or ends a customer's order.
-func (c *caller) orderSlot(command wire.Value) (slot *protocol.Slot) {
-	if !c.wallet {
+func orderSlot(c *caller, command wire.Value) (slot *protocol.Slot) {
+	if !c.Wallet {
 		return nil
 	}
 	switch m := command.(type) {

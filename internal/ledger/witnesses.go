@@ -62,7 +62,7 @@ func (l *leader) mayServe(member *config.Member, input any) bool {
 	w := &l.witnesses
 	switch m := input.(type) {
 	case *protocol.Witness:
-		l.hearWitness(l.caller(member).name, m)
+		l.hearWitness(l.caller(member).Name, m)
 		return false
 	case *protocol.GetEras, *protocol.Watch, *protocol.Request:
 	default:
@@ -79,7 +79,7 @@ func (l *leader) mayServe(member *config.Member, input any) bool {
 	if !l.awaitingWitnesses() || member.Role != config.Wallet && member.Name != l.ledger.Operator && forClaims(input) {
 		return true
 	}
-	w.deferred[l.caller(member).name] = true
+	w.deferred[l.caller(member).Name] = true
 	return false
 }
 

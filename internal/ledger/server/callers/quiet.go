@@ -1,6 +1,10 @@
-package ledger
+package callers
 
-import "example.com/relay/protocol"
+import (
+	"time"
+
+	"example.com/relay/protocol"
+)
 
 // Of a payment's four changes at a connector, only the incoming escrow has anything waiting for it. To wake a connector costs
 // more than all its work for a payment, so the other three wait for a message that must be sent anyway.
@@ -27,23 +31,23 @@ func (q *quiet) add(e *protocol.Escrow) {
 	q.refunds = q.refunds || e.State == protocol.Refunded || e.State == protocol.Voided
 }
 
-// mayWait reports whether a caller's next message may be left for a later round.
-func (l *leader) mayWait(c *caller) bool {
+// MayWait reports whether a caller's next message may be left for a later round.
+func (cs *Set) MayWait(c *Caller) bool {
 	s := c.stream
-	if s == nil || s.next == nil || s.urgent || !c.connector && !c.waits || s.writer.Places == 0 || len(c.replies)+len(c.asPayee) > 0 {
+	if s == nil || s.next == nil || s.urgent || !c.Connector && !c.Waits || s.writer.Places == 0 || len(c.replies)+len(c.asPayee) > 0 {
 		return false
 	}
 	// A connector takes a ledger to be slow once an answer has taken half of the worst delay.
-	ticks := min(quietTicks, int(l.ledger.Bounds().Worst()/8/TickEvery))
+	ticks := min(quietTicks, int(cs.bounds.Worst()/8/cs.tickEvery))
 	switch q := &s.quiet; {
-	case l.ticks-q.since >= ticks, q.refunds, s.writer.Len() >= maxQuiet:
+	case cs.ticks-q.since >= ticks, q.refunds, s.writer.Len() >= maxQuiet:
 		return false
-	case s.incomplete(), s.backlog.queue.Len() > 0, !l.open(s):
+	case s.incomplete(), s.backlog.queue.Len() > 0, !cs.open(s):
 		return false
 	default:
-		return c.waits || q.moved <= l.book.Balance(c.name).Available/quietShare
+		return c.Waits || q.moved <= cs.book.Balance(c.Name).Available/quietShare
 	}
 }
 
 // spareTime is how far off an escrow's expiry must be, for its news to be kept from a waiting node for quietTicks. That one's partner is told at once.
-const spareTime = 20 * TickEvery
+const spareTime = 2 * time.Second

@@ -1,10 +1,11 @@
-package ledger
+package callers
 
 import (
 	"time"
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/server/intake"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -13,8 +14,8 @@ import (
 // changes is in the link, and the rest wait here, where those who caused them take turns.
 
 const (
-	// windowChunks is 2 MB, which is 10 MB a second across a round trip of 200 ms.
-	windowChunks = 4
+	// WindowChunks is 2 MB, which is 10 MB a second across a round trip of 200 ms.
+	WindowChunks = 4
 	// walletChunks is the same for the ledger's wallet, whose stream has every payment that begins or ends here.
 	walletChunks = 16
 	// maxCopied is how long a backlog may be and still keep its executed escrows, which are otherwise read again from the disk.
@@ -23,8 +24,8 @@ const (
 	maxBacklog = 1 << 20
 	// A watcher that takes longer than this over a window is as good as down.
 	windowTime = 10 * time.Second
-	// answerDue is about as long as a busy wallet takes to be sent its held escrows.
-	answerDue = time.Second
+	// AnswerDue is about as long as a busy wallet takes to be sent its held escrows.
+	AnswerDue = time.Second
 )
 
 // crowded is how many bytes may wait under each level of a path before its payer may add no more.
@@ -67,7 +68,7 @@ func path(owner protocol.PublicKey, p *protocol.Prepare) []string {
 	return []string{string(owner[:]), p.Payer, p.Route.Origin, p.Payee}
 }
 
-func (b *backlog) push(c *caller, p party, e *protocol.Escrow, payer *book.Holders) {
+func (b *backlog) push(c *Caller, p party, e *protocol.Escrow, payer *book.Holders) {
 	next := &change{id: e.ID, cursor: e.Cursor, party: p, own: p.payer && (c.stream.present == 0 || b.unseen[e.ID])}
 	if next.held = e.State == protocol.Prepared; e.State == protocol.Executed && c.stream.current && len(b.order) < maxCopied {
 		next.final = new(p.view(e))
@@ -91,7 +92,7 @@ func (b *backlog) push(c *caller, p party, e *protocol.Escrow, payer *book.Holde
 	}
 	switch {
 	case p.payer:
-		b.queue.Push(next, book.Size(e), flow.Urgent, c.client(&e.Prepare)) // An account's attempts keep their order.
+		b.queue.Push(next, book.Size(e), flow.Urgent, intake.Client(c.Connector, &e.Prepare)) // An account's attempts keep their order.
 	case payer == nil:
 		b.queue.Push(next, book.Size(e), protocol.Mint)
 	default:
@@ -125,34 +126,34 @@ func (b *backlog) oldest() uint64 {
 	return b.order[0].cursor
 }
 
-// taken moves a stream's window. The operator's stream has none, since an audit wants every change in order.
-func (l *leader) taken(c *caller, m *protocol.Taken) {
-	if s := c.stream; s != nil && s.Stream == m.Stream && !c.operator {
+// Taken moves a stream's window. The operator's stream has none, since an audit wants every change in order.
+func (cs *Set) Taken(c *Caller, m *protocol.Taken) {
+	if s := c.stream; s != nil && s.Stream == m.Stream && !c.Operator {
 		b := &s.backlog
 		b.windowed, b.taken = true, min(max(b.taken, m.Bytes), b.sent)
 		if !b.kept && c.mayClaim() {
 			b.kept = true
-			b.line.Send(l.now, int(b.sent)) // Its places are those of the Takens.
+			b.line.Send(cs.now, int(b.sent)) // Its places are those of the Takens.
 		}
-		b.line.Trip, b.line.Lag, b.line.Most = 2*l.ledger.Bounds().Message, l.strain.Lag(), c.narrow
-		b.line.Read(l.now, b.taken)
-		if b.taken-b.takenBefore >= uint64(windowChunks*l.chunk) {
-			b.since, b.takenBefore = l.now, b.taken
+		b.line.Trip, b.line.Lag, b.line.Most = 2*cs.bounds.Message, cs.lag, c.narrow
+		b.line.Read(cs.now, b.taken)
+		if b.taken-b.takenBefore >= uint64(WindowChunks*cs.chunk) {
+			b.since, b.takenBefore = cs.now, b.taken
 		}
 	}
 }
 
-// setNarrow bounds the window of a caller's stream, and of any that it begins later.
-func (c *caller) setNarrow(bytes int) {
+// SetNarrow bounds the window of a caller's stream, and of any that it begins later.
+func (c *Caller) SetNarrow(bytes int) {
 	if c.narrow = bytes; c.stream != nil {
 		c.stream.backlog.line.Most = bytes
 	}
 }
 
 // open reports whether a windowed stream's next message and its link have room.
-func (l *leader) open(s *stream) bool {
+func (cs *Set) open(s *stream) bool {
 	b := &s.backlog
-	return s.size < l.chunk && b.sent-b.taken < s.window && (!b.kept || b.line.Open(l.now))
+	return s.size < cs.chunk && b.sent-b.taken < s.window && (!b.kept || b.line.Open(cs.now))
 }
 
 // count takes note of a change that has been let into the window.
@@ -164,65 +165,65 @@ func (b *backlog) count(now protocol.Instant, bytes int) {
 }
 
 // mark follows what has been sent with a Taken, if that is due.
-func (l *leader) mark(c *caller) {
+func (cs *Set) mark(c *Caller) {
 	b := &c.stream.backlog
-	if _, due := b.line.Mark(l.now); due || b.windowed && b.sent-b.marked >= uint64(l.chunk/2) {
+	if _, due := b.line.Mark(cs.now); due || b.windowed && b.sent-b.marked >= uint64(cs.chunk/2) {
 		b.marked = b.sent
-		l.out.Send(c.name, &protocol.Taken{Stream: c.stream.Stream, Bytes: b.sent})
+		cs.out.Send(c.Name, &protocol.Taken{Stream: c.stream.Stream, Bytes: b.sent})
 	}
 }
 
 // full reports whether a stream that is catching up can take no more for now.
-func (l *leader) full(s *stream) bool {
+func (cs *Set) full(s *stream) bool {
 	if s.backlog.windowed {
 		return len(s.backlog.order) >= maxBacklog
 	}
-	return s.size >= l.chunk
+	return s.size >= cs.chunk
 }
 
 // offer sends a change if it can, and otherwise adds it to the backlog.
-func (l *leader) offer(c *caller, p party, e *protocol.Escrow) {
+func (cs *Set) offer(c *Caller, p party, e *protocol.Escrow) {
 	b := &c.stream.backlog
 	if b.queue.Len() == 0 {
-		b.since, b.takenBefore = l.now, b.taken
+		b.since, b.takenBefore = cs.now, b.taken
 	}
-	if !b.windowed || b.queue.Len() == 0 && l.open(c.stream) || l.cannotWait(c, p, e) {
-		b.count(l.now, l.show(c, p, e))
+	if !b.windowed || b.queue.Len() == 0 && cs.open(c.stream) || cs.cannotWait(c, p, e) {
+		b.count(cs.now, cs.show(c, p, e))
 	} else {
-		b.push(c, p, e, l.book.Holders(e.Payer))
-		l.watchers.unsettled = true
-		l.noticeSettled(c, p, e)
+		b.push(c, p, e, cs.book.Holders(e.Payer))
+		cs.watchers.unsettled = true
+		cs.noticeSettled(c, p, e)
 	}
 }
 
 // cannotWait reports whether an offer is nearly due at a wallet whose stream is catching up. That cannot take an acceptance until it has the escrow.
 // Such offers pass the backlog, but only half a window of them, since dust can be due too.
-func (l *leader) cannotWait(c *caller, p party, e *protocol.Escrow) bool {
-	s, left := c.stream, e.Terms.Deadline.Sub(l.now)
-	due := c.wallet && s.present == 0 && p.payee && !p.payer && e.State == protocol.Prepared && 0 < left && left < answerDue
-	return due && s.backlog.sent < s.window*3/2 && s.size < 4*l.chunk
+func (cs *Set) cannotWait(c *Caller, p party, e *protocol.Escrow) bool {
+	s, left := c.stream, e.Terms.Deadline.Sub(cs.now)
+	due := c.Wallet && s.present == 0 && p.payee && !p.payer && e.State == protocol.Prepared && 0 < left && left < AnswerDue
+	return due && s.backlog.sent < s.window*3/2 && s.size < 4*cs.chunk
 }
 
-// overtake answers a claim at once, with its change, if the caller's stream is behind, and
+// Overtake answers a claim at once, with its change, if the caller's stream is behind, and
 // reports whether it did. The caller's next claims wait for that answer.
-func (l *leader) overtake(c *caller, id protocol.EscrowID, reply protocol.Reply) bool {
+func (cs *Set) Overtake(c *Caller, id protocol.EscrowID, reply protocol.Reply) bool {
 	s := c.stream
 	if s == nil || !s.backlog.windowed || s.current && s.backlog.queue.Len() == 0 {
 		return false
 	}
-	if e := l.book.Escrow(id, false); e != nil && e.State != protocol.Prepared && e.Cursor > s.through() && c.party(e, l.book).any() {
-		l.show(c, c.party(e, l.book), e)
+	if e := cs.book.Escrow(id, false); e != nil && e.State != protocol.Prepared && e.Cursor > s.through() && c.party(e, cs.book).any() {
+		cs.show(c, c.party(e, cs.book), e)
 	}
-	l.changes(c, true)
+	cs.changes(c, true)
 	s.overtaking = append(s.overtaking, new(reply))
 	return true
 }
 
-// showAhead sends the escrow that a command found in its slot, if the news of that may be in the backlog.
+// ShowAhead sends the escrow that a command found in its slot, if the news of that may be in the backlog.
 // The command may repeat one from an earlier link, whose change did not go ahead as a caller's own do.
-func (l *leader) showAhead(c *caller, e *protocol.Escrow) {
+func (cs *Set) ShowAhead(c *Caller, e *protocol.Escrow) {
 	if s := c.stream; s != nil && s.present != 0 && e.Cursor >= s.backlog.oldest() && e.Cursor > s.After {
-		l.show(c, c.party(e, l.book), e)
+		cs.show(c, c.party(e, cs.book), e)
 	}
 }
 
@@ -237,54 +238,54 @@ func (s *stream) incomplete() bool {
 	return !s.current || s.backlog.queue.Len() > 0 && (s.present == 0 || s.backlog.oldest() < s.present)
 }
 
-// shownTo returns Balance.Shown, which a complete stream does not need. The reply must follow the changes that it speaks of, so those are sent first.
-func (l *leader) shownTo(c *caller, payee string) uint64 {
+// ShownTo returns Balance.Shown, which a complete stream does not need. The reply must follow the changes that it speaks of, so those are sent first.
+func (cs *Set) ShownTo(c *Caller, payee string) uint64 {
 	s := c.stream
 	if s == nil || s.present == 0 || !s.incomplete() || s.catchingUp() || s.backlog.older[payee] > 0 {
 		return 0
 	}
-	l.sendChanges(c)
+	cs.sendChanges(c)
 	return s.Stream
 }
 
 // drainBacklogs reads a chunk for each stream that has room. If there are many they take turns, to keep the round short.
-func (l *leader) drainBacklogs() {
-	w, work := &l.watchers, 0
+func (cs *Set) drainBacklogs() {
+	w, work := &cs.watchers, 0
 	if !w.unsettled {
 		return
 	}
 	w.unsettled = false
-	for turns := len(w.all); turns > 0 && work < l.portion.of(maxScan); turns-- {
+	for turns := len(w.all); turns > 0 && work < cs.scan; turns-- {
 		w.drained = (w.drained + 1) % len(w.all)
 		c := w.all[w.drained]
 		s := c.stream
 		if s.next == nil {
-			l.mark(c) // An idle window shrinks, and what it had left unmarked could then fill it.
+			cs.mark(c) // An idle window shrinks, and what it had left unmarked could then fill it.
 		}
-		for end := work + l.portion.of(maxPage); s.backlog.queue.Len() > 0 && l.open(s) && work < end; work++ {
+		for end := work + max(cs.scan*MaxPage/MaxScan, 1); s.backlog.queue.Len() > 0 && cs.open(s) && work < end; work++ {
 			next := s.backlog.pop()
-			l.changes(c, true)
-			if e := l.recall(next, s); e != nil {
-				s.backlog.count(l.now, l.show(c, next.party, e))
-			} else if !next.held && next.cursor <= l.store.From() {
-				l.skipToFloor(c)
+			cs.changes(c, true)
+			if e := cs.recall(next, s); e != nil {
+				s.backlog.count(cs.now, cs.show(c, next.party, e))
+			} else if !next.held && next.cursor <= cs.store.From() {
+				cs.skipToFloor(c)
 				break
 			}
-			l.out.WakeAt(1)
+			cs.out.WakeAt(1)
 		}
 		w.unsettled = w.unsettled || work > 0 || s.backlog.queue.Len() > 0
 	}
 }
 
 // recall returns the escrow of a change, or nil if it has changed again. That later change has been sent, or is still to come.
-func (l *leader) recall(c *change, s *stream) (e *protocol.Escrow) {
+func (cs *Set) recall(c *change, s *stream) (e *protocol.Escrow) {
 	switch {
 	case c.final != nil:
 		e, c.final = c.final, nil
 	case c.held:
-		e = l.book.HeldEscrow(c.id)
+		e = cs.book.HeldEscrow(c.id)
 	default:
-		e = l.book.Kept(c.id, c.party.payer && s.Proofs)
+		e = cs.book.Kept(c.id, c.party.payer && s.Proofs)
 	}
 	if e == nil || e.Cursor != c.cursor {
 		return nil
@@ -292,10 +293,10 @@ func (l *leader) recall(c *change, s *stream) (e *protocol.Escrow) {
 	return e
 }
 
-// crowds reports whether a command would pay someone who has yet to hear of too much from the same
+// Crowds reports whether a command would pay someone who has yet to hear of too much from the same
 // source. Refusing it keeps the backlog short at the cost of that source alone. A payee that
 // does not read is paid all the same, or it could have its payers blamed for the refusals.
-func (l *leader) crowds(c *caller, command wire.Value) bool {
+func (cs *Set) Crowds(c *Caller, command wire.Value) bool {
 	var p *protocol.Prepare
 	switch m := command.(type) {
 	case *protocol.Prepare:
@@ -305,21 +306,21 @@ func (l *leader) crowds(c *caller, command wire.Value) bool {
 	default:
 		return false
 	}
-	if !l.watchers.unsettled {
+	if !cs.watchers.unsettled {
 		return false
 	}
-	holders := l.book.Holders(p.Payee)
+	holders := cs.book.Holders(p.Payee)
 	if holders == nil {
 		return false
 	}
-	payee := l.callers[holders.Owner]
-	if payee == nil || payee.stream == nil || payee.stream.backlog.queue.Len() == 0 || l.now.Sub(payee.stream.backlog.since) > windowTime {
+	payee := cs.seated[holders.Owner]
+	if payee == nil || payee.stream == nil || payee.stream.backlog.queue.Len() == 0 || cs.now.Sub(payee.stream.backlog.since) > windowTime {
 		return false
 	}
-	source := path(c.key, p)
+	source := path(c.Key, p)
 	for level, most := range crowded {
 		if payee.stream.backlog.queue.Cost(source[:level+1]...) > most {
-			return l.book.Escrow(p.On(l.ledger.ID), false) == nil // A repeat adds nothing, and must be told what its slot holds.
+			return cs.book.Escrow(p.On(cs.ledger.ID), false) == nil // A repeat adds nothing, and must be told what its slot holds.
 		}
 	}
 	return false

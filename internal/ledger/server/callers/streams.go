@@ -1,7 +1,6 @@
-package ledger
+package callers
 
 import (
-	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -13,16 +12,16 @@ import (
 )
 
 // A quiet stream is told the cursor now and then, so that after a failover one page brings it up to date.
-const quietCursors = maxScan / 2
+const quietCursors = MaxScan / 2
 
 // mostHolders is more than the connectors that one ledger has.
 const mostHolders = 4096
 
 type watchers struct {
-	all      []*caller
-	behind   []*caller // Those whose streams are not current, in turn.
-	operator *caller
-	of       map[*book.Holders][]*caller // What watchersOf has found, since a stream last began or ended.
+	all      []*Caller
+	behind   []*Caller // Those whose streams are not current, in turn.
+	operator *Caller
+	of       map[*book.Holders][]*Caller // What watchersOf has found, since a stream last began or ended.
 	drained  int                         // Whose backlog, among all, was last read.
 	paged    protocol.Instant
 	scans    flow.Limit // Of the escrows read for each.
@@ -34,7 +33,7 @@ type watchers struct {
 }
 
 func newWatchers() watchers {
-	return watchers{of: map[*book.Holders][]*caller{}, scans: flow.Limit{PerSecond: scansPerSecond, Burst: scanBurst}, firstNotices: flow.Limit{PerSecond: 1, Burst: 2}}
+	return watchers{of: map[*book.Holders][]*Caller{}, scans: flow.Limit{PerSecond: scansPerSecond, Burst: scanBurst}, firstNotices: flow.Limit{PerSecond: 1, Burst: 2}}
 }
 
 // A stream is one Watch. It reads the book until it is current, and from then on
@@ -71,73 +70,82 @@ const (
 	barrierWanted
 )
 
-func (l *leader) watch(c *caller, m *protocol.Watch) {
+// Watch begins a stream, in place of any that the caller had.
+func (cs *Set) Watch(c *Caller, m *protocol.Watch) {
 	queued := c.stream != nil && c.stream.barrier == barrierWanted
-	l.unwatch(c)
-	c.stream = &stream{Watch: *m, barrier: barrierWanted, charters: l.book.Charters(), cursor: m.After}
+	cs.unwatch(c)
+	c.stream = &stream{Watch: *m, barrier: barrierWanted, charters: cs.book.Charters(), cursor: m.After}
 	c.stream.writer.Places = min(max(m.Places, 0), protocol.MaxPlaces)
-	if c.stream.window = uint64(windowChunks * l.chunk); c.wallet {
-		c.stream.window = uint64(walletChunks * l.chunk)
+	if c.stream.window = uint64(WindowChunks * cs.chunk); c.Wallet {
+		c.stream.window = uint64(walletChunks * cs.chunk)
 	}
 	if m.After == protocol.Present {
-		c.stream.After, c.stream.cursor = l.book.Cursor(), l.book.Cursor()
+		c.stream.After, c.stream.cursor = cs.book.Cursor(), cs.book.Cursor()
 	}
-	w := &l.watchers
+	w := &cs.watchers
 	w.all, w.behind = append(w.all, c), append(w.behind, c)
 	clear(w.of)
-	if c.operator {
+	if c.Operator {
 		w.operator = c
 	}
 	if !queued {
-		l.reads.waiting = append(l.reads.waiting, read{caller: c})
+		cs.wantBarrier(c)
 	}
 }
 
-func (l *leader) unwatch(c *caller) {
+func (cs *Set) unwatch(c *Caller) {
 	if c.stream == nil {
 		return
 	}
-	w, is := &l.watchers, func(other *caller) bool { return other == c }
+	w, is := &cs.watchers, func(other *Caller) bool { return other == c }
 	c.stream, w.all, w.behind = nil, slices.DeleteFunc(w.all, is), slices.DeleteFunc(w.behind, is)
 	if clear(w.of); w.operator == c {
 		w.operator = nil
 	}
 }
 
-// confirmStreams takes note that a barrier has been raised, or passed.
-func (l *leader) confirmStreams(passed bool) {
-	for _, r := range l.reads.behind {
-		switch s := r.caller.stream; {
-		case r.request != nil || s == nil:
-		case !passed:
-			s.barrier = barrierRaised
-		case s.barrier == barrierRaised:
-			// A cursor that is still ahead of the book is not one of this ledger's.
-			s.barrier, s.cursor = barrierPassed, min(s.cursor, l.book.Cursor())
-			l.watchers.noticed = 0
-			l.changes(r.caller, true)
-		}
+// Confirm takes note that the barrier which a caller's stream waits for has been raised, or passed.
+func (cs *Set) Confirm(c *Caller, passed bool) {
+	switch s := c.stream; {
+	case s == nil:
+	case !passed:
+		s.barrier = barrierRaised
+	case s.barrier == barrierRaised:
+		// A cursor that is still ahead of the book is not one of this ledger's.
+		s.barrier, s.cursor = barrierPassed, min(s.cursor, cs.book.Cursor())
+		cs.watchers.noticed = 0
+		cs.changes(c, true)
+	}
+}
+
+// Confirmed reports whether the leader has checked that it leads, since a caller began to watch.
+func (c *Caller) Confirmed() bool { return c.stream != nil && c.stream.barrier == barrierPassed }
+
+// Hasten has a caller's next changes sent in this round, if it has any.
+func (cs *Set) Hasten(c *Caller) {
+	if c.stream.next != nil {
+		cs.changes(c, true)
 	}
 }
 
 // changes returns the next message of a caller's stream, to add to.
-func (l *leader) changes(c *caller, urgent bool) *protocol.Changes {
+func (cs *Set) changes(c *Caller, urgent bool) *protocol.Changes {
 	s := c.stream
 	if s.next == nil {
-		s.next, s.quiet = &protocol.Changes{Stream: s.Stream}, quiet{since: l.ticks}
+		s.next, s.quiet = &protocol.Changes{Stream: s.Stream}, quiet{since: cs.ticks}
 	}
-	l.owe(c)
+	cs.owe(c)
 	s.urgent = s.urgent || urgent
 	return s.next
 }
 
-func (l *leader) sendChanges(c *caller) {
+func (cs *Set) sendChanges(c *Caller) {
 	s := c.stream
 	if s == nil || s.next == nil {
 		return
 	}
 	if s.current {
-		s.cursor = l.book.Cursor()
+		s.cursor = cs.book.Cursor()
 	}
 	if s.present == 0 && s.current && s.barrier == barrierPassed {
 		s.present = s.cursor + 1
@@ -149,75 +157,67 @@ func (l *leader) sendChanges(c *caller) {
 	if s.next.Live {
 		// Asked each time, since a connector may be up before its account is opened.
 		s.next.Balance = 0
-		if c.mayRead(s.Account, l.book) == protocol.OK {
-			balance := l.book.Balance(s.Account)
+		if c.MayRead(s.Account, cs.book) == protocol.OK {
+			balance := cs.book.Balance(s.Account)
 			s.next.Balance, s.next.Frozen = balance.Available, balance.Standing == protocol.Frozen
 		}
 	}
 	if s.payouts != nil {
-		s.next.Payouts = l.key.SignPayouts(s.payouts)
+		s.next.Payouts = cs.key.SignPayouts(s.payouts)
 	}
 	s.writer.Finish(s.next)
-	l.send(c, s.next, !s.urgent)
+	cs.send(c, s.next, !s.urgent)
 	for _, reply := range s.overtaking {
-		l.out.Send(c.name, reply)
+		cs.out.Send(c.Name, reply)
 	}
 	s.overtaking = nil
-	l.mark(c)
+	cs.mark(c)
 	s.next, s.payouts, s.size, s.urgent = nil, nil, 0, false
-}
-
-// keptTag is the tag by which a stream may name the escrow that a request prepares, or zero.
-func keptTag(m *protocol.Request) uint64 {
-	if _, prepare := m.Body.(*protocol.Prepare); prepare && m.Kept {
-		return m.Tag
-	}
-	return 0
 }
 
 // briefSize is what a Brief counts for in a window, without its proofs. That is several times its bytes, for the watcher's work.
 const briefSize = 128
 
 // show adds an escrow to a caller's next message, and returns what it takes of the window.
-func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
-	s, window := c.stream, l.book.Window()
+func (cs *Set) show(c *Caller, p party, e *protocol.Escrow) int {
+	s, window := c.stream, cs.book.Window()
 	// A payee must not act on a frozen escrow. It is shown when it thaws or settles.
-	if p.payee = p.payee && !window.Freezes(e) || c.operator; !p.any() || c.waits && e.Terms.Mode == protocol.Atomic { // A waiting node only claims.
+	if p.payee = p.payee && !window.Freezes(e) || c.Operator; !p.any() || c.Waits && e.Terms.Mode == protocol.Atomic { // A waiting node only claims.
 		return 0
 	}
-	if s.writer.Places > 0 && c.wallet && e.IsRecord() {
-		l.changes(c, true) // The wallet may read the record in its history, and wait for the stream's cursor to pass that.
+	if s.writer.Places > 0 && c.Wallet && e.IsRecord() {
+		cs.changes(c, true) // The wallet may read the record in its history, and wait for the stream's cursor to pass that.
 		return 0
 	}
 	view := abridge.View{Payer: p.payer && !s.Bare, Payee: p.payee && !s.Bare, Unsure: window.Restored() && e.PreparedAt <= window.Began}
 	if view.Payer && s.Proofs {
 		view.Certificate = e.Certificate
 	}
-	if view.Payer && !(c.connector && e.Terms.Mode == protocol.Atomic) { // That has no receipt to make, and nothing to claim.
+	if view.Payer && !(c.Connector && e.Terms.Mode == protocol.Atomic) { // That has no receipt to make, and nothing to claim.
 		view.Acceptance = e.Acceptance
 	}
-	if e.State == protocol.Prepared && !s.Bare && !p.payee && c == l.applying && s.writer.Places > 0 {
-		view.Tag = l.keptTag
+	if e.State == protocol.Prepared && !s.Bare && !p.payee && c == cs.applying && s.writer.Places > 0 {
+		view.Tag = cs.keptTag
 	}
 	whole := s.writer.Add(e, &view)
-	if whole != nil && len(whole.Route.Letters) == 1 && !c.operator {
+	if whole != nil && len(whole.Route.Letters) == 1 && !c.Operator {
 		whole.Route.Stub = nil // Only a connector passes that on.
 	}
-	if e.State == protocol.Prepared && view.Payee && e.Terms.NeedsConsents() && !c.connector {
-		whole.Barred, whole.Consents = l.book.Barred(e.Terms.ID()), l.book.Consents(e.ID)
+	if e.State == protocol.Prepared && view.Payee && e.Terms.NeedsConsents() && !c.Connector {
+		whole.Barred, whole.Consents = cs.book.Barred(e.Terms.ID()), cs.book.Consents(e.ID)
 	}
 	if view.Payee && c.vouchedFor(e) {
 		s.payouts = append(s.payouts, protocol.PayoutLeaf(e.ID, e.Terms.ID()))
 	}
 	if s.writer.Places > 0 && node.Tracing() {
-		node.TraceChange("to", c.name, e)
+		node.TraceChange("to", c.Name, e)
 	}
 	// A payment waits on a connector to forward an escrow, or to claim with a
 	// signature. All its other news can share a wake-up.
-	urgent := !c.connector && !c.waits || p.payee && e.State == protocol.Prepared ||
+	urgent := !c.Connector && !c.Waits || p.payee && e.State == protocol.Prepared ||
 		p.payer && e.State != protocol.Prepared && e.Terms.Mode == protocol.Universal
-	m := l.changes(c, urgent && !(c.waits && e.Expiry.Sub(l.now) > spareTime))
-	if c.wallet && p.payee && e.State == protocol.Prepared && e.Cursor > s.After && l.book.HasRecord(e) {
+	m := cs.changes(c, urgent && !(c.Waits && e.Expiry.Sub(cs.now) > spareTime))
+	if c.Wallet && p.payee && e.State == protocol.Prepared && e.Cursor > s.After && cs.book.HasRecord(e) {
 		m.Recorded = append(m.Recorded, e.Terms.ID())
 	}
 	s.quiet.add(e)
@@ -233,99 +233,85 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 
 // vouchedFor reports whether a caller is our wallet, and an escrow that pays it is a universal last hop that has executed.
 // If this ledger is destroyed, our word for that lets the payment's origin claim the earlier hops.
-func (c *caller) vouchedFor(e *protocol.Escrow) bool {
-	return c.wallet && !c.waits && e.State == protocol.Executed && e.Terms.Mode == protocol.Universal && len(e.Route.Letters) == 1 && e.Route.Origin != c.name
+func (c *Caller) vouchedFor(e *protocol.Escrow) bool {
+	return c.Wallet && !c.Waits && e.State == protocol.Executed && e.Terms.Mode == protocol.Universal && len(e.Route.Letters) == 1 && e.Route.Origin != c.Name
 }
 
 // watchersOf returns the callers with streams that may read an account.
-func (l *leader) watchersOf(h *book.Holders) []*caller {
-	callers, known := l.watchers.of[h]
+func (cs *Set) watchersOf(h *book.Holders) []*Caller {
+	callers, known := cs.watchers.of[h]
 	if !known && h != nil {
-		callers = append([]*caller{l.callers[h.Owner], l.callers[h.Watcher]}, l.waiting[h.Owner]...)
-		callers = slices.DeleteFunc(callers, func(c *caller) bool { return c == nil || c.stream == nil })
-		if len(l.watchers.of) >= mostHolders {
-			clear(l.watchers.of)
+		callers = append([]*Caller{cs.seated[h.Owner], cs.seated[h.Watcher]}, cs.waiting[h.Owner]...)
+		callers = slices.DeleteFunc(callers, func(c *Caller) bool { return c == nil || c.stream == nil })
+		if len(cs.watchers.of) >= mostHolders {
+			clear(cs.watchers.of)
 		}
-		l.watchers.of[h] = callers
+		cs.watchers.of[h] = callers
 	}
 	return callers
 }
 
 // audience yields the callers with streams that should see an escrow, and what each is to it.
-func (l *leader) audience(payer, payee *book.Holders) iter.Seq2[*caller, party] {
-	return func(yield func(*caller, party) bool) {
-		callers := append(append(append(make([]*caller, 0, 9), l.watchers.operator), l.watchersOf(payer)...), l.watchersOf(payee)...)
+func (cs *Set) audience(payer, payee *book.Holders) iter.Seq2[*Caller, party] {
+	return func(yield func(*Caller, party) bool) {
+		callers := append(append(append(make([]*Caller, 0, 9), cs.watchers.operator), cs.watchersOf(payer)...), cs.watchersOf(payee)...)
 		for i, c := range callers {
 			if c == nil || slices.Contains(callers[:i], c) {
 				continue
 			}
-			if !yield(c, party{c.operator || payer.Include(c.key), c.operator || payee.Include(c.key)}) {
+			if !yield(c, party{c.Operator || payer.Include(c.Key), c.Operator || payee.Include(c.Key)}) {
 				return
 			}
 		}
 	}
 }
 
-// publish gives a change to the current streams that should see it.
-func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
-	for c, p := range l.audience(payer, payee) {
-		l.noticeLate(c, p, e)
+// Publish gives a change to the current streams that should see it.
+func (cs *Set) Publish(e *protocol.Escrow, payer, payee *book.Holders) {
+	for c, p := range cs.audience(payer, payee) {
+		cs.noticeLate(c, p, e)
 		switch s := c.stream; {
 		case !s.current:
 			continue
-		case c == l.applying, p.payer && !c.wallet && e.State == protocol.Executed && e.Terms.Mode == protocol.Universal:
+		case c == cs.applying, p.payer && !c.Wallet && e.State == protocol.Executed && e.Terms.Mode == protocol.Universal:
 			// These go ahead of the backlog and the window, since nobody else can make many of them. The caller has either
 			// caused this itself, or forwarded the payment and must now claim, and that news costs far less than a claim.
-			l.show(c, p, e)
+			cs.show(c, p, e)
 		case len(s.backlog.order) >= maxBacklog:
 			s.current, s.present, s.cursor = false, 0, e.Cursor-1
-			l.watchers.behind = append(l.watchers.behind, c)
-			l.changes(c, true)
+			cs.watchers.behind = append(cs.watchers.behind, c)
+			cs.changes(c, true)
 		default:
-			l.offer(c, p, e)
+			cs.offer(c, p, e)
 		}
-		if c.stream.size >= l.chunk {
-			l.sendChanges(c)
+		if c.stream.size >= cs.chunk {
+			cs.sendChanges(c)
 		}
 	}
 }
 
-func (l *leader) adopted(charter *protocol.Charter) {
-	l.asker.Meet(&charter.Committee)
-	l.lister.Meet(l.clock, l.directory, charter.Committee.Identities())
-	for _, c := range l.watchers.all {
+// Adopted tells every stream of a charter.
+func (cs *Set) Adopted(charter *protocol.Charter) {
+	for _, c := range cs.watchers.all {
 		if s := c.stream; len(s.charters) > 0 {
 			s.charters = append(s.charters, *charter)
 		} else {
-			m := l.changes(c, false)
+			m := cs.changes(c, false)
 			m.Charters, s.size = append(m.Charters, *charter), s.size+book.Size(charter)
-			if s.size >= l.chunk {
-				l.sendChanges(c)
+			if s.size >= cs.chunk {
+				cs.sendChanges(c)
 			}
 		}
 	}
 }
 
-func (l *leader) tickStreams() {
-	l.watchers.unsettled = true
-	for _, c := range l.watchers.all {
-		if c.stream.next != nil || c.stream.current && (l.book.Cursor()-c.stream.cursor >= quietCursors || l.markedBeyond(c.stream)) {
-			l.changes(c, false)
+// Tick takes a node.Tick.
+func (cs *Set) Tick() {
+	cs.ticks++
+	cs.watchers.unsettled = true
+	for _, c := range cs.watchers.all {
+		if c.stream.next != nil || c.stream.current && (cs.book.Cursor()-c.stream.cursor >= quietCursors || cs.markedBeyond(c.stream)) {
+			cs.changes(c, false)
 		}
 	}
-}
-
-// foldReplies moves those that say only that a command worked into the stream's next message, if they may follow it.
-func (c *caller) foldReplies() {
-	s := c.stream
-	if s == nil || s.next == nil || s.writer.Places == 0 || s.catchingUp() {
-		return
-	}
-	c.replies = slices.DeleteFunc(c.replies, func(r reply) bool {
-		if r.Refusal != protocol.OK || r.Body != nil || r.asPayee {
-			return false
-		}
-		s.next.Done, s.urgent = binary.AppendUvarint(s.next.Done, r.Tag), s.urgent || !r.lazy
-		return true
-	})
 }
