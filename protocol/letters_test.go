@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"reflect"
 	"testing"
+
+	"golang.org/x/crypto/chacha20"
 )
 
 func TestALetterOfRelay2StillOpens(t *testing.T) {
@@ -81,5 +83,30 @@ func TestAnInvitationIsShortAndDescribesOnlyItsOwnEscrow(t *testing.T) {
 				t.Errorf("%s: it describes %+v", name, other)
 			}
 		}
+	}
+}
+
+func TestATextOfAnyLengthHasTheOneKeyStream(t *testing.T) {
+	key := NewSealingKey(Hash{1})
+	for _, size := range []int{0, 64, longText, longText + 1, 1000, 5000} {
+		plain, b := bytes.Repeat([]byte{7}, size), Binding{Beside: []byte("stub")}
+		sealed, want := key.Seal(nil, plain, b), make([]byte, size)
+		tag := Digest("sealed", &key.tag, &b.Payment, &b.Escrow, &b.Beside, &plain)
+		stream, _ := chacha20.NewUnauthenticatedCipher(key.cipher[:], tag[:chacha20.NonceSize])
+		stream.XORKeyStream(want, plain)
+		if opened, ok := key.Open(nil, sealed, b); !bytes.Equal(sealed, append(tag[:TagSize], want...)) || !ok || !bytes.Equal(opened, plain) {
+			t.Errorf("%d bytes are sealed as %.32x", size, sealed)
+		}
+		if p := (&Parties{Hash{2}, string(plain)}); p.Digest() != Digest("parties", p) {
+			t.Errorf("%d bytes of party data have another digest", size)
+		}
+	}
+}
+
+func BenchmarkSealingPartyData(b *testing.B) {
+	key, plain, room := NewSealingKey(Hash{1}), make([]byte, 1100), make([]byte, 0, 2048)
+	b.ReportAllocs()
+	for b.Loop() {
+		key.Seal(room, plain, Binding{})
 	}
 }

@@ -82,7 +82,7 @@ func (p *Parties) Digest() Hash {
 	if p == nil {
 		return Hash{}
 	}
-	return Digest("parties", p)
+	return sum(measured(append(tagged(make([]byte, 0, 128+MaxParties), "parties"), p.Salt[:]...), p.Data))
 }
 
 // An Original shows between whom the payment was that a return names.
