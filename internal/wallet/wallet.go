@@ -178,7 +178,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.setTime(now)
 	w.receiver.RoundBegan(cmp.Or(w.began, now))
 	w.began = 0
-	w.market.ListStanding(w.receiver.AllAutomatic())
+	w.market.ListStanding(w.receiver.AllAutomatic(), w.receiver.NoneAutomatic())
 	w.market.ReadListings()
 	w.out.WakeAt(coarse(w.sender.Ready()))
 	w.market.Ready()

@@ -217,7 +217,7 @@ func arsenal(c *config.Node, round int) []wire.Value {
 		&protocol.Invite{Terms: terms, Details: details}, &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: details}},
 		&protocol.Answer{Tag: uint64(round / 2), Refusal: protocol.Declined}, &protocol.Progress{}, &protocol.Release{},
 		&protocol.Lock{Terms: terms, Route: protocol.Route{Origin: c.Name}}, &protocol.Consented{Payment: terms.ID()}, &protocol.Remind{Payment: terms.ID()},
-		&protocol.WatchMarket{}, &protocol.Informed{}, &protocol.Unwatch{}, &protocol.Hearsay{Lister: "C", Listing: *listing},
+		&protocol.Unattended{None: round%2 == 0}, &protocol.WatchMarket{}, &protocol.Informed{}, &protocol.Unwatch{}, &protocol.Hearsay{Lister: "C", Listing: *listing},
 		&protocol.Hello{}, &protocol.WatchListing{}, &protocol.WatchCharters{}, &protocol.WatchVerdicts{Term: 1 << 60},
 		&protocol.Leading{Term: 1 << 60}, &protocol.Watch{Held: true, Account: "0"}, &protocol.Request{}, &protocol.Reply{},
 		&protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{{State: protocol.Executed}}},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/protocol"
 )
 
@@ -62,7 +63,11 @@ func (c *conduct) Nearing(tag uint64, since protocol.Instant) bool {
 // TimedOut passes over a peer that has not answered a proposal.
 func (m *Market) TimedOut(p *Peer) {
 	p.silent, p.resting = true, m.now.Add(restTime)
-	p.Doubt(m.now)
+	if p.Role == config.Wallet {
+		p.MayLag(m.now)
+	} else {
+		p.Doubt(m.now)
+	}
 	m.watch(p) // Gives it something to say when it is back.
 }
 

@@ -22,11 +22,12 @@ type listings struct {
 	limit   flow.Limit // By their lister.
 	waiting []*Peer
 
-	home     *protocol.Hearsay // Our ledger's latest, as we pass it on.
-	leader   string            // The replica that last asked for our own.
-	stale    bool              // Our own lacks some change in a delay.
-	standing bool              // Every account of ours accepts automatically.
-	confirms bool              // We ask to hear of each order first.
+	home       *protocol.Hearsay // Our ledger's latest, as we pass it on.
+	leader     string            // The replica that last asked for our own.
+	stale      bool              // Our own lacks some change in a delay.
+	standing   bool              // Every account of ours accepts automatically.
+	noStanding bool              // None does.
+	confirms   bool              // We ask to hear of each order first.
 
 	trusts []protocol.Trust // The latest few that differ. Most firms have one of a few, and it is most of a listing.
 }
@@ -161,10 +162,19 @@ func signerOf(firm *protocol.Entry, l *protocol.Listing, good func(protocol.Key)
 	return protocol.Key{}, false
 }
 
-// ListStanding has our listing say whether every account accepts automatically.
-func (m *Market) ListStanding(all bool) {
-	m.listings.stale = m.listings.stale || all != m.listings.standing
-	m.listings.standing = all
+// ListStanding has our listing say whether every account accepts automatically, and tells those who watch us whether none does.
+func (m *Market) ListStanding(all, none bool) {
+	l := &m.listings
+	l.stale, l.standing = l.stale || all != l.standing, all
+	if none == l.noStanding {
+		return
+	}
+	l.noStanding = none
+	for _, p := range m.listers {
+		if p.watching {
+			m.out.SendLazily(p.Name, &protocol.Unattended{None: none})
+		}
+	}
 }
 
 // ListConfirms has our listing ask for a Confirm before each payment.

@@ -113,6 +113,11 @@ func (m *Market) Step(p *Peer, input any) {
 		p.watching = p.Role == config.Wallet
 		m.out.Send(p.Name, m.listing)
 		m.relay(p)
+		if m.listings.noStanding {
+			m.out.Send(p.Name, &protocol.Unattended{None: true})
+		}
+	case *protocol.Unattended:
+		p.noStanding = msg.None
 	case *protocol.Charter:
 		m.shown(p, *msg)
 	}

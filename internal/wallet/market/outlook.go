@@ -18,6 +18,8 @@ type outlook struct {
 	nextLimits *heardLimits     // and those whose listing is yet to come.
 	doubted    protocol.Instant // Until then we ask it first,
 	firmly     protocol.Instant // and until then however often it says yes.
+	lagged     protocol.Instant // A wallet is asked until then, or until it next says yes.
+	noStanding bool             // A wallet has said that none of its accounts accepts automatically.
 	lateNos    int              // In a row, each soon after we had stopped asking.
 	goodwill   int              // Payments that it has carried, and that have yet to excuse a refusal.
 	rests      []rest
@@ -55,6 +57,7 @@ func (o *outlook) open(ledger string) *account {
 
 // forgetRooms follows the end of a link. The limits stay, since the listing does.
 func (o *outlook) forgetRooms() {
+	o.noStanding = false
 	for _, a := range o.accounts {
 		a.told = false
 	}
@@ -215,9 +218,12 @@ func (o *outlook) Doubt(now protocol.Instant) {
 	o.doubted, o.firmly = max(o.doubted, now.Add(doubtTime)), max(o.firmly, now.Add(leastDoubt))
 }
 
+// MayLag is Doubt for a wallet that was late, or whose ledger was. That is the same for every payment, so one yes ends it.
+func (o *outlook) MayLag(now protocol.Instant) { o.lagged = now.Add(doubtTime) }
+
 // Agreed notes a yes.
 func (o *outlook) Agreed(now protocol.Instant) {
-	if o.Doubted(now) {
+	if o.lagged = 0; o.Doubted(now) {
 		o.doubted = max(o.doubted.Add(-assurance), o.firmly)
 	}
 }
@@ -299,8 +305,11 @@ func (o *outlook) MayHaveWithheld(now protocol.Instant, destination string) {
 
 // WantsInvite reports whether a wallet must be asked before money is locked for its customers.
 func (p *Peer) WantsInvite(now protocol.Instant) bool {
-	return !p.linked || p.Doubted(now)
+	return !p.linked || p.Doubted(now) || now < p.lagged
 }
+
+// MayHaveStanding reports whether a wallet can be asked at once if an account accepts automatically, and might say yes.
+func (p *Peer) MayHaveStanding() bool { return p.linked && !p.noStanding }
 
 // WantsConfirm reports whether a wallet, which may be nil, has asked to hear of each order first.
 func (p *Peer) WantsConfirm() bool { return p != nil && p.listing != nil && p.listing.Invite }

@@ -25,6 +25,8 @@ type choosing struct {
 	furthest uint64 // No escrow that we have been shown has a higher cursor.
 	// someAsk says that an account has chosen to be asked. It stays so, or a customer could have us list again and again.
 	someAsk bool
+	// someAccept is the same for the opposite choice.
+	someAccept bool
 
 	// The rest is about the default.
 	from   uint64           // The first cursor that no earlier process can have asked about.
@@ -61,7 +63,7 @@ func (r *Receiver) readRows() bool {
 	if r.choosing.loads != r.rows.Loads() {
 		r.choosing.loads = r.rows.Loads()
 		v := r.rows.Peek()
-		r.choosing.someAsk = choices.AnyAsks(v)
+		r.choosing.someAsk, r.choosing.someAccept = choices.AnyAsks(v), choices.AnyAccepts(v)
 		r.answers.Read(v)
 		r.readTicketsRow(v)
 		if choices.Suspended(v) {
@@ -129,6 +131,11 @@ func (r *Receiver) AllAutomatic() bool {
 	return !r.choosing.someAsk && (choices.Default(r.rows.Peek()).On || r.defaultIsComing())
 }
 
+// NoneAutomatic reports whether we know that every customer's offers wait for its answer.
+func (r *Receiver) NoneAutomatic() bool {
+	return !r.config.Wallet.AutoAccept && r.readRows() && !r.choosing.someAccept
+}
+
 // defaultIsComing reports whether offers wait for the default to be saved, and will then be accepted.
 func (r *Receiver) defaultIsComing() bool {
 	v := r.rows.Peek()
@@ -148,7 +155,7 @@ func (r *Receiver) WithChoices(use func(error)) {
 
 // Choose saves a customer's choice for future offers.
 func (r *Receiver) Choose(account string, on bool, done func(error)) {
-	r.choosing.someAsk = r.choosing.someAsk || !on
+	r.choosing.someAsk, r.choosing.someAccept = r.choosing.someAsk || !on, r.choosing.someAccept || on
 	r.rows.Update(func(t *state.Tx) error { choices.Choose(t, account, on, r.next()); return nil }, func(err error) {
 		r.resume()
 		done(err)

@@ -37,7 +37,7 @@ func (s *Sender) admit(p *payment) {
 func (s *Sender) letIn() {
 	for p := range s.gate.Stuck(s.now) {
 		if p.plan != nil {
-			p.plan.Receiver.Doubt(s.now) // It may know that its ledger or the committee is behind.
+			p.plan.Receiver.MayLag(s.now) // It may know that its ledger or the committee is behind.
 		}
 	}
 	for p, ok := s.gate.Next(s.now); ok; p, ok = s.gate.Next(s.now) {

@@ -21,7 +21,7 @@ func (s *Sender) appeal(in *client.Order, e *entry, wt waiter) bool {
 	case s.automatic(e.Receiver):
 		s.favour(in, e, wt)
 		return true
-	case !s.appeals.Allow(s.now, "", 1):
+	case !wallet.MayHaveStanding(), !s.appeals.Allow(s.now, "", 1):
 		return false
 	}
 	again, loads := *in, s.loads

@@ -33,7 +33,7 @@ func (s *Sender) needsCover(p *payment, plan *market.Plan) bool {
 			return true
 		}
 	}
-	return s.shares.doubted.has(s.now, p.Order.Sender)
+	return s.shares.mayLackFunds(s.now, p.Order.Sender)
 }
 
 func (s *Sender) checkFunds(p *payment, cost protocol.Amount) {

@@ -61,7 +61,7 @@ func (s *Sender) chooseLocking(p *payment) {
 func (s *Sender) mayLockAtOnce(p *payment) bool {
 	bounds := s.home.Ledger.Bounds()
 	switch {
-	case s.shares.doubted.has(s.now, p.Order.Sender), s.cursor == 0, s.shortOfSpace():
+	case s.shares.mayLackFunds(s.now, p.Order.Sender), s.cursor == 0, s.shortOfSpace():
 		return false
 	case p.Deadline.Sub(s.now) <= bounds.Message+bounds.Commit+bounds.Skew:
 		return false // Our ledger may refuse the escrow as expired.

@@ -51,7 +51,11 @@ func (s *Sender) hesitate(p *payment, why failure) {
 
 // await has a payment look again later, or ends it for some reason if it has no time for that.
 func (s *Sender) await(p *payment, why failure) {
-	s.doubt(p)
+	if !passing(why.Refusal) {
+		s.doubt(p)
+	} else if len(p.Hops) > 1 {
+		s.shares.unproven.add(s.now, p.Order.Sender)
+	}
 	s.byBothClocks(p, why, func() { s.pause(p, why) })
 }
 

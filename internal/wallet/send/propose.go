@@ -317,7 +317,9 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	if m.Refusal != protocol.OK {
 		p.failed, p.Failure = true, failure{m.Refusal, from.Name}
 	}
-	if m.Refusal != protocol.OK && !aboutAccount(m.Refusal) && suspect == nil && (isReceiver || !s.foretold(p, q, m.Refusal) && !from.Overrun(m.Refusal)) {
+	if isReceiver && m.Refusal == protocol.LedgerSlow {
+		from.MayLag(s.now)
+	} else if m.Refusal != protocol.OK && !aboutAccount(m.Refusal) && suspect == nil && (isReceiver || !s.foretold(p, q, m.Refusal) && !from.Overrun(m.Refusal)) {
 		from.Doubt(s.now)
 	}
 	switch {

@@ -25,6 +25,9 @@ type shares struct {
 	spurned memory
 	// doubted are the senders whose proposals lately came to nothing: see funds.go.
 	doubted memory
+	// unproven are those whose proposals did for somebody else's slowness. They too must show that they have the money.
+	// But they need not ask everybody first, or a late network would be asked about every payment.
+	unproven memory
 	// stalling are the ledgers whose wallets have lately stalled a prompt payment.
 	stalling memory
 }
@@ -45,6 +48,11 @@ func newShares() shares {
 		waiting: map[bool]*flow.Room{false: {Size: maxWaiting}, true: {Size: maxWaiting}},
 		probing: map[string]*flow.Room{},
 	}
+}
+
+// mayLackFunds reports whether a sender may be tying connectors' money up with none of its own.
+func (s *shares) mayLackFunds(now protocol.Instant, sender string) bool {
+	return s.doubted.has(now, sender) || s.unproven.has(now, sender)
 }
 
 func (s *shares) probesOf(ledger string) *flow.Room {

@@ -117,6 +117,16 @@ func AnyAsks(v state.View) bool {
 	return false
 }
 
+// AnyAccepts reports whether some account has chosen not to be asked, though that may be suspended.
+func AnyAccepts(v state.View) bool {
+	for r := range v.Scan(accountKeys, "", false) {
+		if in(r).On {
+			return true
+		}
+	}
+	return false
+}
+
 // Suspended reports whether Confirm would change anything. It may read every choice.
 func Suspended(v state.View) bool {
 	if !v.Restored() && !v.Robbed() || ifConfirmed(v, Choice{On: true}).On {
