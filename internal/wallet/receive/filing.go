@@ -74,6 +74,7 @@ func (r *Receiver) seekRecord(o *offer) {
 		if o.underWay = false; rec != nil {
 			r.recorded(o, rec)
 		}
+		r.releaseStart(o) // The ledger may not open until the wallet serves, since connectors wait for its answers.
 		r.file(o)
 		r.afterFiling(o)
 	})
