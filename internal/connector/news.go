@@ -14,12 +14,16 @@ const (
 	goodNewsEvery     = 250 * time.Millisecond
 	idleGoodNewsEvery = 20 * time.Second // For a wallet that has not lately asked for this account's money.
 	lately            = 10 * time.Second
-	// The shares of a busy account swing many times a second, and each swing would cost every wallet several messages.
-	// So beyond the first few, a wallet hears of a larger share of the same money only once in swingEvery.
-	swingEvery = 5 * time.Second
-	freeSwings = 3
-	// A wallet that is short of its line may also hear of a longer one after every so many payments.
+	// The lines of a busy account swing many times a second, and each swing would cost every wallet several messages.
+	// So a wallet hears of longer ones only once they have lasted for swingEvery, or for idleGoodNewsEvery if it is idle,
+	// or when it has made so many payments. The first few swings of an account that comes to rest in between are free.
+	swingEvery      = 5 * time.Second
 	paymentsForNews = 32
+	freeSwings      = 3
+	// A rise of the free money by so many times is no swing.
+	refill = 8
+	// briefPause is time for a failover. An idle wallet hears only of a longer one.
+	briefPause = 2 * time.Second
 
 	// Everybody's room is worked out again when enough money has moved, or after reviewEvery.
 	reviewEvery = time.Second
@@ -33,6 +37,7 @@ type news struct {
 	excess     protocol.Amount // Likewise.
 	slack      protocol.Amount // How far those may move, and nobody's room shrink by half.
 	reviewed   protocol.Instant
+	paused     protocol.Instant // Since when we have had money that we cannot offer, or zero.
 	due        protocol.Instant // When some good news may be sent. Zero if there is none.
 }
 
@@ -41,6 +46,7 @@ type reader struct {
 	told       protocol.Room
 	rose, used protocol.Instant
 	swung      protocol.Instant // Its good news so far is paid for, at one in swingEvery, by then.
+	better     protocol.Instant // Since when there has been some for it, or zero.
 	payments   int              // Since it last had any.
 }
 
@@ -89,14 +95,12 @@ func (c *Connector) announceRoom() {
 			every = idleGoodNewsEvery
 		}
 		excess := a.excess()
-		if next := n.reviewed.Add(goodNewsEvery); excess > n.excess && (n.due == 0 || next < n.due) {
-			n.due = next
+		if next := n.reviewed.Add(goodNewsEvery); excess > n.excess {
+			n.due = earlier(n.due, next)
 		}
 		if moved > n.slack || excess < n.excess || n.due != 0 && n.due <= c.now || c.now.Sub(n.reviewed).Abs() > every {
 			n.free, n.held, n.slack, n.excess, n.reviewed, n.due = free, held, free/16, excess, c.now, 0
-			for i := range n.readers {
-				c.tell(a, &n.readers[i], free)
-			}
+			c.review(a, free)
 		}
 		c.out.WakeAt(n.due)
 	}
@@ -110,61 +114,106 @@ func (c *Connector) offerable(a *account) protocol.Amount {
 	return a.free()
 }
 
-func (c *Connector) tell(a *account, r *reader, free protocol.Amount) {
-	line := a.pool.Line(c.now, r.wallet, min(free, c.freeFor(a, protocol.Universal))) // It must hold in either mode.
-	if free == 0 {
-		line = liquidity.Line{}
-	}
-	room := protocol.Room{Ledger: a.id, Room: roughly(free), Share: nearly(line.Any), Small: nearly(line.Light), Prompt: nearly(line.Prompt), Excess: a.excess()}
-	left := c.universalLeft(a)
-	kept := room
-	kept.Room, kept.Capped = min(room.Room, r.told.Room), r.told.Capped
-	kept.Share, kept.Small, kept.Prompt = r.told.Share, r.told.Small, r.told.Prompt
-	// Most wallets use little of their lines, and the limits leave room for one of their payments beyond them.
-	stale := func(told, line protocol.Amount) bool { return line < told-told/3 }
-	if stale(kept.Share, line.Any) || stale(kept.Small, line.Light) || stale(kept.Prompt, line.Prompt) || kept.Room < r.told.Room ||
-		line.Light < kept.Small && kept.Small/8 < line.Held {
-		// What has begun to fall often goes on, so all are cut deep, but for one that the wallet needs.
-		deep := func(told, line protocol.Amount) protocol.Amount { return min(told, nearly(line/2)) }
-		kept.Share, kept.Prompt = deep(kept.Share, line.Any), deep(kept.Prompt, line.Prompt)
-		kept.Small = max(deep(kept.Small, line.Light), min(kept.Small, nearly(min(4*min(line.Held, protocol.MaxAmount), line.Light-line.Light/8))))
-	}
-
-	// A number that hovers about a step is not news each time that it crosses.
-	better := free > 3*kept.Room || line.Any > 3*kept.Share || line.Light > 3*kept.Small || line.Prompt > 3*kept.Prompt || r.told.Capped != 0 && left/3 > r.told.Capped/2
-	short := kept.Small/4 <= line.Held && nearly(line.Light-line.Light/4) > kept.Small
-	next := r.rose.Add(goodNewsEvery)
-	switch {
-	case c.now.Sub(r.used) > lately:
-		next = r.rose.Add(idleGoodNewsEvery)
-	case r.payments >= paymentsForNews && short:
-		better = true
-	case free <= 3*kept.Room:
-		next = max(next, r.swung.Add(-freeSwings*swingEvery))
-	}
-	switch {
-	case !better:
-		room = kept
-	case r.rose <= c.now && c.now < next:
-		room = kept
-		if a.news.due == 0 || next < a.news.due {
-			a.news.due = next
+// review works out every wallet's room on an account.
+func (c *Connector) review(a *account, free protocol.Amount) {
+	n, brief := &a.news, false
+	if free == 0 && a.free() > 0 && a.rebuilt && !c.stopping {
+		n.paused = earlier(n.paused, c.now)
+		if brief = c.now.Sub(n.paused) < briefPause; brief {
+			n.due = n.paused.Add(briefPause)
 		}
+	} else {
+		n.paused = 0
+	}
+	o := offer{free: free, usable: min(free, c.freeFor(a, protocol.Universal)), universal: c.universalLeft(a)}
+	for i := range n.readers {
+		r := &n.readers[i]
+		if brief && r.idle(c.now) && r.told.Ledger != "" {
+			continue
+		}
+		if o.line = (liquidity.Line{}); free > 0 {
+			o.line = a.pool.Line(c.now, r.wallet, o.usable)
+		}
+		c.tell(a, r, &o)
+	}
+}
+
+// An offer is all that a wallet could be told of an account now.
+type offer struct {
+	free      protocol.Amount
+	usable    protocol.Amount // What counts as free in either mode.
+	universal protocol.Amount // What is left under that mode's cap.
+	line      liquidity.Line
+}
+
+func (r *reader) idle(now protocol.Instant) bool { return now.Sub(r.used) > lately }
+
+func (c *Connector) tell(a *account, r *reader, o *offer) {
+	n, room := &a.news, r.cut(o)
+	switch due := r.goodNewsDue(c.now, &room, o, n.held == 0); {
+	case due == 0:
+	case r.rose <= c.now && c.now < due:
+		n.due = earlier(n.due, due)
 	default:
-		r.rose, r.swung, r.payments = c.now, min(max(r.swung, c.now), c.now.Add(freeSwings*swingEvery)).Add(swingEvery), 0
+		room = protocol.Room{Room: roughly(o.free), Share: nearly(o.line.Any), Small: nearly(o.line.Light), Prompt: nearly(o.line.Prompt)}
+		r.rose, r.better, r.payments = c.now, 0, 0
+		r.swung = min(max(r.swung, c.now), c.now.Add(freeSwings*swingEvery)).Add(swingEvery)
 	}
 	if room.Share > 0 {
-		a.news.slack = min(a.news.slack, line.Any-room.Share/2)
+		n.slack = min(n.slack, o.line.Any-room.Share/2)
 	}
 	// The cap is told only while it is below the share.
-	if left < room.Share && room.Capped == 0 || left < room.Capped/2 {
-		room.Capped = max(2*roughly(left), 1)
+	if o.universal < room.Share && room.Capped == 0 || o.universal < room.Capped/2 {
+		room.Capped = max(2*roughly(o.universal), 1)
 	}
 	if room.Capped > 1 {
-		a.news.slack = min(a.news.slack, room.Capped/8)
+		n.slack = min(n.slack, room.Capped/8)
 	}
-	if room.Paused = room.Room == 0 && a.free() > 0; room != r.told && a.rebuilt {
+	room.Ledger, room.Excess, room.Paused = a.id, n.excess, room.Room == 0 && a.free() > 0
+	if room != r.told && a.rebuilt {
 		r.told = room
-		c.out.Send(r.wallet, &room)
+		c.out.Send(r.wallet, new(room))
 	}
+}
+
+// cut returns what the wallet believes, less what it must believe no longer.
+func (r *reader) cut(o *offer) protocol.Room {
+	room, line := r.told, &o.line
+	room.Room = min(room.Room, roughly(o.free))
+	// Most wallets use little of their lines, and the limits leave room for one of their payments beyond them.
+	stale := func(told, line protocol.Amount) bool { return line < told-told/3 }
+	if stale(room.Share, line.Any) || stale(room.Small, line.Light) || stale(room.Prompt, line.Prompt) || room.Room < r.told.Room ||
+		line.Light < room.Small && room.Small/8 < line.Held {
+		// What has begun to fall often goes on, so all are cut deep, but for one that the wallet needs.
+		deep := func(told, line protocol.Amount) protocol.Amount { return min(told, nearly(line/2)) }
+		needed := nearly(min(4*min(line.Held, protocol.MaxAmount), line.Light-line.Light/8))
+		room.Share, room.Prompt = deep(room.Share, line.Any), deep(room.Prompt, line.Prompt)
+		room.Small = max(deep(room.Small, line.Light), min(room.Small, needed))
+	}
+	return room
+}
+
+// goodNewsDue returns when the wallet may hear of more than some room, or zero if there is nothing worth hearing.
+func (r *reader) goodNewsDue(now protocol.Instant, room *protocol.Room, o *offer, atRest bool) protocol.Instant {
+	line := &o.line
+	// A number that hovers about a step is not news each time that it crosses.
+	uncapped := room.Capped != 0 && o.universal/3 > room.Capped/2
+	better := o.free/3 > room.Room || line.Any/3 > room.Share || line.Light/3 > room.Small || line.Prompt/3 > room.Prompt || room.Room == 0 && o.free > 0 || uncapped
+	short := room.Small/4 <= line.Held && nearly(line.Light-line.Light/4) > room.Small
+	if r.better = earlier(r.better, now); !better {
+		r.better = 0
+	}
+	soonest, lasting := r.rose.Add(goodNewsEvery), swingEvery
+	if r.idle(now) && !room.Paused {
+		soonest, lasting = r.rose.Add(idleGoodNewsEvery), idleGoodNewsEvery
+	}
+	switch {
+	case r.payments >= paymentsForNews && (short || better), better && o.free/refill >= room.Room:
+		return soonest
+	case !better:
+		return 0
+	case atRest:
+		return max(soonest, r.swung.Add(-freeSwings*swingEvery))
+	}
+	return max(soonest, r.better.Add(lasting))
 }

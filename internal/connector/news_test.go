@@ -54,7 +54,7 @@ func TestALineShrinksAsOthersTakeTheMoney(t *testing.T) {
 	}
 	d.balance -= pool.Held()
 	d.show("B")
-	if spent := d.useUp(smallLine); spent == 0 || spent > money/20 {
+	if spent := d.useUp(smallLine); spent == 0 || spent > money/12 {
 		t.Errorf("others hold %d, and the wallet's line took %d", pool.Held()-spent, spent)
 	}
 	if d.told().Prompt < 4096 {
@@ -89,7 +89,7 @@ func TestSharesThatKeepSwingingAreLittleNews(t *testing.T) {
 		other := d.accounts["B"].pool.Adopt(d.clock, liquidity.Request{Origin: "other", Amount: money / 3, Wait: time.Second})
 		d.propose(1, 3, 1, protocol.OK)
 		d.balance -= money / 3
-		if d.show("B"); d.told().Share > money/20 {
+		if d.show("B"); d.told().Share > money/12 {
 			t.Fatalf("a third of the money is taken, and the wallet believes %+v", d.told())
 		}
 		other.End(d.clock, false)

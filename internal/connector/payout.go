@@ -96,7 +96,7 @@ func (c *Connector) vet(f *forward, agreed *proposal, unproven bool) protocol.Re
 	if agreed != nil {
 		pair = agreed.pair
 	}
-	switch refusal := c.judge(origin, terms, f.inHop(), out, pair, agreed != nil || f.again); { // Later hops may be held, and a ledger that is just back looks slow.
+	switch refusal := c.judge(origin, terms, f.inHop(), out, pair, agreed != nil || f.again, !f.advance.Unbacked()); { // Later hops may be held, and a ledger that is just back looks slow.
 	case refusal != protocol.OK:
 		return refusal
 	case agreed == nil && !f.advance.Unbacked() && c.config.Self().Firm.Stolen(f.keys.Reader, protocol.Never):

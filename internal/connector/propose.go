@@ -78,7 +78,7 @@ func (c *Connector) try(origin string, m *protocol.Propose) protocol.Refusal {
 
 // consider makes every check of a proposal but that of its share of the money.
 func (c *Connector) consider(origin string, m *protocol.Propose) protocol.Refusal {
-	refusal := c.judge(origin, &m.Terms, m.In, m.Leg.Out, c.prices.Pair(m.In.Ledger, m.Leg.Out.Ledger), false)
+	refusal := c.judge(origin, &m.Terms, m.In, m.Leg.Out, c.prices.Pair(m.In.Ledger, m.Leg.Out.Ledger), false, false)
 	switch {
 	case c.stopping:
 		return protocol.Unavailable
@@ -170,8 +170,8 @@ func (c *Connector) leastGap(from, to *account) time.Duration {
 }
 
 // judge decides whether one hop is worth paying out for another. It runs on the
-// proposal, and again on the escrow that really arrives.
-func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol.Hop, pair *protocol.Pair, agreed bool) protocol.Refusal {
+// proposal, and again on the escrow that really arrives, by when the sender's money is locked.
+func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol.Hop, pair *protocol.Pair, agreed, locked bool) protocol.Refusal {
 	if pair == nil {
 		return protocol.NoSuchPair
 	}
@@ -197,8 +197,8 @@ func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol
 		return protocol.TooLittleTime // A proposal fixes the price and never the gap, since a bound may have grown.
 	case end.Sub(c.now) > c.settings.MaxHold.Duration:
 		return protocol.TooMuchTime
-	case !agreed && (from.ledger.Slow(c.now) || to.ledger.Slow(c.now)):
-		return protocol.LedgerSlow
+	case !agreed && (universal || !locked) && (from.ledger.Slow(c.now) || to.ledger.Slow(c.now)):
+		return protocol.LedgerSlow // No delay loses an atomic payment, and to refuse its escrow would wait for the same ledgers, and then be done again.
 	case universal && (to.forged || from.claims.For(&to.venue).Closed()):
 		return protocol.NoSuchPair
 	case !agreed && c.beyondLimits(in, out):

@@ -28,9 +28,9 @@ func (p *Pool) Line(now protocol.Instant, origin string, free protocol.Amount) (
 	limit := func(class Class, n uint64) protocol.Amount {
 		more := free
 		if !p.limits.Off {
-			// No corridor holds more than its origin, and no destination or next hop more than everyone.
+			// We take it that one corridor has all of the origin's, so that fills before the origin's own bucket, and that one destination has everyone's.
 			free := p.freeFor(now, class, free)
-			whileQuiet := min(free/quiet[Origin]-own[class], untilFull(free, 4*n, p.held[class]))
+			whileQuiet := min(free/quiet[Everyone]-own[class], untilFull(free, 4*n, p.held[class]))
 			more = min(untilFull(free, n, own[class]), max(untilFull(free, 2*n, p.held[class]), whileQuiet))
 		}
 		return min(max(l.Held+more, 0), protocol.MaxAmount)
