@@ -191,3 +191,34 @@ func TestEveryReplicaKeepsABatchsProofs(t *testing.T) {
 		}
 	}
 }
+
+// A leader keeps an overdue escrow among its questions, and a checkpoint's job reads those that it saves, even after they have settled.
+func TestAnEscrowThatOthersKeepIsNotUsedAgain(t *testing.T) {
+	s, err := store.Open(vfs.NewMem(), "state")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	wallet := protocol.PublicKey{1}
+	b, _ := New("L", &config.LedgerSettings{Customers: 2, CustomerBalance: 9, CustomerOwner: wallet}, s)
+	apply := func(body wire.Value) {
+		w := new(Writer)
+		w.Add(&Command{Caller: wallet, Body: body})
+		b.Replay(1, w.Finish(Entry{}))
+	}
+	prepare := func(key string) *Held {
+		p := &protocol.Prepare{Slot: protocol.SlotOf("0", key), Payee: "1", Amount: 1, Terms: protocol.Terms{Mode: protocol.Universal}, Expiry: 1, Note: []byte(key)}
+		apply(p)
+		return b.Holding(p.On("L"))
+	}
+	for name, keep := range map[string]func(){"nobody": func() {}, "expired": func() { b.Expired(1) }, "saved": func() { b.Save() }} {
+		h := prepare(name)
+		keep()
+		apply(&protocol.HandBack{Escrow: h.ID})
+		next := prepare("after " + name)
+		if (string(h.Note) == name) == (name == "nobody") {
+			t.Errorf("the escrow %q has become %q", name, h.Note)
+		}
+		apply(&protocol.HandBack{Escrow: next.ID})
+	}
+}

@@ -11,7 +11,8 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// A Held is an escrow that has yet to settle. Only the book may change it, but for its Marks.
+// A Held is an escrow that has yet to settle. Only the book may change it, but for its Marks. Once it has settled its memory
+// may become another's, so nobody may keep it, or a pointer into it, beyond that entry. Only one from Overdue or Expired stays as it is.
 type Held struct {
 	protocol.Escrow
 	payment      protocol.PaymentID // Zero in universal mode, until it is asked for.
@@ -22,6 +23,7 @@ type Held struct {
 	at           int    // In byCursor.
 	place        int    // In its queue's heap, from 1.
 	dueAt        int    // Among those that fall due with it.
+	lent         bool   // Overdue or Expired has returned it, and their caller may keep it.
 	sifted       uint64 // See Awaited.
 
 	consents []protocol.Consent // If its payee has offered it.
@@ -229,7 +231,7 @@ func (b *Book) release(h *Held) {
 		b.unsaved.held -= h.size
 	}
 	// A checkpoint's job may still be reading an older one.
-	if s := &b.escrows; h.Cursor > b.unsaved.after && len(s.spare)+len(s.released) < mostSpare {
+	if s := &b.escrows; h.Cursor > b.unsaved.after && !h.lent && len(s.spare)+len(s.released) < mostSpare {
 		s.released = append(s.released, h)
 	}
 }

@@ -50,7 +50,9 @@ func (q *queue) take(all *escrows, now protocol.Instant) *Held {
 	if len(q.sorted) == 0 || q.sorted[0].due() > now {
 		return nil
 	}
-	return heap.Pop(&q.sorted).(*Held)
+	h := heap.Pop(&q.sorted).(*Held)
+	h.lent = true
+	return h
 }
 
 func (q *queue) sort(all *escrows) {

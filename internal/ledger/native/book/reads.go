@@ -10,8 +10,8 @@ import (
 	"example.com/relay/protocol"
 )
 
-// The escrows that these methods return are whole, and must not be changed. Who
-// may see which part of them is for the caller to judge.
+// The escrows that these methods return are whole, and must not be changed. A held one must not be kept either.
+// Who may see which part of them is for the caller to judge.
 
 // Escrow returns the one with an ID, or nil. It is the same on every replica, and so is never one from beyond the horizon.
 func (b *Book) Escrow(id protocol.EscrowID, withProof bool) *protocol.Escrow {
