@@ -9,10 +9,13 @@ import (
 func init() { wire.Register[Beat](190) }
 
 // LongestBeat is the most that any node holds work back, to do it together with more.
-const LongestBeat = 100 * time.Millisecond
+const LongestBeat = 200 * time.Millisecond
+
+// LongestLedgerBeat is the most that a ledger does. A payment waits at each of its ledgers, and only once for its committee.
+const LongestLedgerBeat = LongestBeat / 2
 
 // shortestBeat is the least that gathers enough to be worth a timer.
-const shortestBeat = LongestBeat / 32
+const shortestBeat = LongestBeat / 64
 
 // A Beat is the times at which a node acts on what has gathered. A notary sends its own to ledgers' leaders, and a leader to its wallet.
 // Beats count from 1970, and the time between them is LongestBeat halved some times, so those of a slow node fall on those of a quick one.
@@ -43,5 +46,7 @@ func (b Beat) Next(t Instant) Instant {
 	return t + ((Instant(0).Add(b.Phase)-t)%every+every)%every
 }
 
-// LongestBeat is the most that a ledger with these bounds may leave between entries. The wait is part of its Commit, and so of every gap.
-func (b Bounds) LongestBeat() time.Duration { return BeatWithin(b.Commit * 2 / 5) }
+// OfEntries is the beat that a ledger with some bounds keeps, if it is asked for this one. The wait is part of its Commit, and so of every gap.
+func (b Beat) OfEntries(bounds Bounds) Beat {
+	return Beat{BeatWithin(min(b.Every, bounds.Commit*2/5, LongestLedgerBeat)), b.Phase}
+}

@@ -32,9 +32,9 @@ func TestASlowBeatFallsOnAQuickOne(t *testing.T) {
 
 func TestALedgersBeatFitsInItsBound(t *testing.T) {
 	for commit, want := range map[time.Duration]time.Duration{
-		time.Second: LongestBeat, 250 * time.Millisecond: LongestBeat, 200 * time.Millisecond: LongestBeat / 2, 5 * time.Millisecond: 0,
+		time.Second: LongestLedgerBeat, 250 * time.Millisecond: LongestLedgerBeat, 200 * time.Millisecond: LongestLedgerBeat / 2, 5 * time.Millisecond: 0,
 	} {
-		if got := (Bounds{Commit: commit}).LongestBeat(); got != want {
+		if got := (Beat{Every: time.Hour}).OfEntries(Bounds{Commit: commit}).Every; got != want {
 			t.Errorf("with commits of %v the beat may be %v, want %v", commit, got, want)
 		}
 	}

@@ -32,7 +32,7 @@ type File struct {
 	Archive   string   `toml:"archive,omitempty" comment:"The folder to which it moves what is older. If left out, that is 'archive' in the data folder."`
 	// Beat makes delay and cost the same at any load. It is left out because a long one slows a lone payment twentyfold, and a short one
 	// costs a busy network several times the packets. Set it if the load is known and steady. See journal/the-beat.md.
-	Beat Duration `toml:"beat,omitempty" comment:"How long a ledger's replica or a notary gathers work, up to 100ms. If left out, that follows the load."`
+	Beat Duration `toml:"beat,omitempty" comment:"How long a ledger's replica or a notary gathers work, up to 200ms. If left out, that follows the load."`
 
 	Identities map[string]protocol.PublicKey `toml:"identities,omitempty" comment:"Firms' identities that you have confirmed with them. No directory can give these names to others."`
 	Addresses  map[string]string             `toml:"addresses,omitempty" comment:"Where to reach some nodes, in place of the addresses in their entries."`

@@ -32,7 +32,7 @@ func TestALeaderMakesOneEntryInEachBeat(t *testing.T) {
 		c.pass(10 * ms)
 	}
 	c.await("the transfers", time.Second, func() bool { return wallet.client.Pending() == 0 })
-	if entries := book.History().Head().Index - before; entries > 12 || longest > protocol.LongestBeat+10*ms {
+	if entries := book.History().Head().Index - before; entries > 12 || longest > protocol.LongestLedgerBeat+10*ms {
 		t.Errorf("a second's transfers took %d entries, and one waited %v", entries, longest)
 	}
 }
@@ -59,8 +59,8 @@ func TestWhoSetsALeadersBeat(t *testing.T) {
 	wallet.watch(protocol.Watch{}, nil)
 	want := func(why string, every time.Duration) {
 		t.Helper()
-		if c.pass(time.Second); wallet.client.Beat() != every {
-			t.Errorf("%s, the wallet is told %v, want %v", why, wallet.client.Beat(), every)
+		if c.pass(time.Second); wallet.client.AnswerBeat() != every {
+			t.Errorf("%s, the wallet is told %v, want %v", why, wallet.client.AnswerBeat(), every)
 		}
 	}
 	want("if one notary of three asks for more", 25*ms)

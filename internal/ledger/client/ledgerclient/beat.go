@@ -11,13 +11,17 @@ import (
 const earlyShare = 6
 
 // Beat is the time between the ledger's entries, or zero if it makes them at once or has not said. It tells only its wallet.
-func (c *Client) Beat() time.Duration { return protocol.BeatWithin(c.beat.Every) }
+func (c *Client) Beat() time.Duration { return c.beat.OfEntries(c.Ledger.Bounds()).Every }
+
+// AnswerBeat is the time for which notaries want answers gathered, as the ledger has passed that on.
+func (c *Client) AnswerBeat() time.Duration { return protocol.BeatWithin(c.beat.Every) }
 
 // mayWait is how long a request may wait for company here, since it would wait as long at the ledger.
 func (c *Client) mayWait(body wire.Value) time.Duration {
 	switch body.(type) {
 	case *protocol.Prepare, *protocol.Receive, *protocol.Write:
-		return max(c.beat.Next(c.now).Sub(c.now)-c.Beat()/earlyShare, 0)
+		beat := c.beat.OfEntries(c.Ledger.Bounds())
+		return max(beat.Next(c.now).Sub(c.now)-beat.Every/earlyShare, 0)
 	}
 	return 0
 }

@@ -10,7 +10,7 @@ import (
 // They go by the rate of payments, and do not wait to be short of CPU: the machine that is starved may be another. See journal/the-beat.md.
 
 const (
-	// busyRate is the answers a second that call for the longest beat. Fewer call for a shorter one, in proportion.
+	// busyRate is the answers a second that call for ledgers' longest beat. Other rates call for a beat in proportion.
 	busyRate = 1700
 	// A network that is starved passes fewer payments, and must not take that for a reason to gather less. So
 	// each strainStep by which the notary waits for a CPU counts its rate once more, up to mostStrained times.
@@ -18,6 +18,8 @@ const (
 	mostStrained = 16
 	// fullSubmit is so many answers from one wallet that a longer wait for more would save next to nothing.
 	fullSubmit = 512
+	// Beyond ledgers' longest beat only answers wait longer. That saves a seventh of a sparse network's work, and little once a wallet has so many.
+	sparseSubmit = 48
 	// The rate is judged after sampleTime, or as soon as there are answers enough, so that a sudden load has its beat at once.
 	sampleTime    = 500 * time.Millisecond
 	sampleAnswers = 200
@@ -57,7 +59,7 @@ func (r *Rounds) next(now protocol.Instant) protocol.Instant {
 	if r.since == 0 || r.since > now {
 		r.since = now
 	}
-	gap := r.every / roundsPerBeat
+	gap := min(r.every, protocol.LongestLedgerBeat) / roundsPerBeat
 	return protocol.Beat{Every: gap, Phase: gap * 4 / 5}.Next(r.since)
 }
 
@@ -105,9 +107,13 @@ func (r *Rounds) End(steady protocol.Instant, set time.Duration) (changed bool) 
 // wanted is the beat that a sample calls for.
 func (r *Rounds) wanted(lasted time.Duration) time.Duration {
 	perSecond := float64(r.answers) / lasted.Seconds()
-	wanted := time.Duration(float64(protocol.LongestBeat)*perSecond/busyRate) * min(max(r.strain/strainStep, 1), mostStrained)
-	if r.answers > r.submits*fullSubmit/2 {
-		return min(wanted, r.every*time.Duration(r.submits*fullSubmit)/time.Duration(r.answers))
+	wanted := time.Duration(float64(protocol.LongestLedgerBeat)*perSecond/busyRate) * min(max(r.strain/strainStep, 1), mostStrained)
+	if r.answers == 0 {
+		return 0
 	}
-	return wanted
+	each := r.every * time.Duration(r.submits) / time.Duration(r.answers) // How long a wallet takes to gather one.
+	if r.answers > r.submits*fullSubmit/2 {
+		return min(wanted, each*fullSubmit)
+	}
+	return min(wanted, max(each*sparseSubmit, protocol.LongestLedgerBeat))
 }

@@ -35,7 +35,7 @@ func (w *traffic) run(perSecond float64, wallets int, d time.Duration) time.Dura
 }
 
 func TestTheBeatFollowsTheRate(t *testing.T) {
-	for perHour, want := range map[float64]time.Duration{14_400: 0, 2e6: 25 * ms, 5e6: 50 * ms, 10e6: 100 * ms, 100e6: 100 * ms} {
+	for perHour, want := range map[float64]time.Duration{14_400: 0, 2e6: 25 * ms, 5e6: 50 * ms, 10e6: 100 * ms, 20e6: 200 * ms, 100e6: 100 * ms} {
 		w := &traffic{now: 1e15}
 		w.run(0, 40, time.Second)
 		for range 10 {
@@ -49,10 +49,10 @@ func TestTheBeatFollowsTheRate(t *testing.T) {
 func TestTheBeatGrowsAtOnceAndOutlastsALull(t *testing.T) {
 	w := &traffic{now: 1e15}
 	w.run(0, 40, 1400*ms)
-	if got := w.run(2800, 40, 100*ms); got != protocol.LongestBeat {
+	if got := w.run(2800, 40, 100*ms); got != protocol.LongestLedgerBeat {
 		t.Errorf("100 ms into a sudden load the beat is %v", got)
 	}
-	if got := w.run(0, 40, 2*time.Second); got != protocol.LongestBeat {
+	if got := w.run(0, 40, 2*time.Second); got != protocol.LongestLedgerBeat {
 		t.Errorf("a lull of 2 s leaves %v", got)
 	}
 	if got := w.run(0, 40, 2*time.Second); got != 0 {
@@ -77,16 +77,16 @@ func TestABeatThatIsSetIgnoresTheRate(t *testing.T) {
 func TestAStarvedNetworkKeepsItsBeatThoughItPassesFewerPayments(t *testing.T) {
 	w := &traffic{now: 1e15}
 	w.run(2800, 40, time.Second)
-	w.Strain(2 * ms)
+	w.Strain(3 * ms)
 	if got := w.run(400, 40, 20*time.Second); got != protocol.LongestBeat {
 		t.Errorf("the beat has fallen to %v", got)
 	}
 	w.Strain(0)
-	if first, last := w.run(400, 40, 4*time.Second), w.run(400, 40, 10*time.Second); first != 50*ms || last != 25*ms {
+	if first, last := w.run(400, 40, 4*time.Second), w.run(400, 40, 10*time.Second); first != 100*ms || last != 25*ms {
 		t.Errorf("once the strain has ended, the beat is %v and then %v", first, last)
 	}
 	w.Strain(2 * ms)
-	if got := w.run(4, 40, 10*time.Second); got != 0 {
+	if got := w.run(4, 40, 20*time.Second); got != 0 {
 		t.Errorf("lone payments wait for a beat of %v", got)
 	}
 }

@@ -66,7 +66,7 @@ func TestAnAnswerIsNotCalledSentWhileItWaitsForItsBatch(t *testing.T) {
 
 func TestTheBeatMakesNoAnswerLate(t *testing.T) {
 	const ms = time.Millisecond
-	for left, want := range map[time.Duration]time.Duration{time.Minute: 99 * ms, lateMargin + 99*ms: 99 * ms, lateMargin + 98*ms: 0, lateMargin: 0, ms: 0} {
+	for left, want := range map[time.Duration]time.Duration{time.Minute: 199 * ms, lateMargin + 199*ms: 199 * ms, lateMargin + 198*ms: 0, lateMargin: 0, ms: 0} {
 		b, given := &batches{beat: protocol.Beat{Every: protocol.LongestBeat}}, clock.Add(ms)
 		b.add(given, &protocol.Response{Terms: protocol.Terms{Deadline: given.Add(left)}}, false)
 		waited := time.Duration(-1)
