@@ -21,7 +21,7 @@ type core struct {
 	shell  *node.Shell
 	gauge  *wallet.Gauge
 	load   *admission.Load
-	rescue func(protocol.Instant, []protocol.PaymentID, string, func(protocol.PublicKey, wire.Value)) []protocol.PaymentID
+	rescue func(protocol.Instant, time.Duration, []protocol.PaymentID, string, func(protocol.PublicKey, wire.Value)) []protocol.PaymentID
 	now    func() protocol.Instant
 
 	outcomes *outcomes.Source

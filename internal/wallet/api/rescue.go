@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -11,12 +12,17 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// rescueAfter is how long acceptances are left to the core. A batch waits a quarter of that at most.
-const rescueAfter = 250 * time.Millisecond
+const (
+	// rescueAfter is how long acceptances are left to the core, if their deadlines are within rescueNear.
+	rescueAfter = 250 * time.Millisecond
+	rescueNear  = 3 * time.Second
+	// The others are left for rescueAll. They may only be waiting for the beat, and a rescued one costs its committee far more.
+	rescueAll = time.Second
+)
 
-// A rescue sends a call's acceptances without the core, unless its timer is stopped.
+// A rescue sends a call's acceptances without the core, unless its timers are stopped.
 type rescue struct {
-	timer *time.Timer
+	near, all *time.Timer
 
 	mu             sync.Mutex
 	offers, signed []protocol.PaymentID
@@ -25,11 +31,12 @@ type rescue struct {
 func (c core) startRescue(all []decision, customer string) *rescue {
 	r := new(rescue)
 	r.aimAt(all)
-	r.timer = time.AfterFunc(rescueAfter, func() {
+	send := func(within time.Duration) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.signed = c.rescue(c.now(), r.offers, customer, func(to protocol.PublicKey, m wire.Value) { c.shell.SendNow(to, m) })
-	})
+		r.signed = append(r.signed, c.rescue(c.now(), within, r.offers, customer, func(to protocol.PublicKey, m wire.Value) { c.shell.SendNow(to, m) })...)
+	}
+	r.near, r.all = time.AfterFunc(rescueAfter, func() { send(rescueNear) }), time.AfterFunc(rescueAll, func() { send(math.MaxInt64) })
 	return r
 }
 
@@ -42,7 +49,10 @@ func (r *rescue) aimAt(all []decision) {
 	}
 }
 
-func (r *rescue) stop() { r.timer.Stop() }
+func (r *rescue) stop() {
+	r.near.Stop()
+	r.all.Stop()
+}
 
 // conclude sees to it that no offer which is signed for, now or later, is called refused. It may have been paid before the core came to it.
 func (r *rescue) conclude(all []decision, err error) error {

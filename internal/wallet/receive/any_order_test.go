@@ -159,7 +159,7 @@ func (m *muddle) play(move string) {
 	case "accept", "decline":
 		m.answer(move == "accept")
 	case "rescue":
-		m.Rescue(m.now, []protocol.PaymentID{m.id}, "A:0", func(_ protocol.PublicKey, message wire.Value) { m.hear(message) })
+		m.Rescue(m.now, time.Hour, []protocol.PaymentID{m.id}, "A:0", func(_ protocol.PublicKey, message wire.Value) { m.hear(message) })
 	case "withdraw":
 		m.step("B/wallet", m.withdraw)
 	case "escrow":

@@ -3,6 +3,7 @@ package receive
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
@@ -62,9 +63,9 @@ func (r *Receiver) allowRescue(o *offer) {
 	}
 }
 
-// Rescue signs and sends the acceptances of those offers that it may, and names them. Any goroutine may call it.
-func (r *Receiver) Rescue(now protocol.Instant, ids []protocol.PaymentID, receiver string, send func(to protocol.PublicKey, m wire.Value)) (signed []protocol.PaymentID) {
-	c, offers := r.takeForRescue(now, ids, receiver)
+// Rescue signs and sends the acceptances of those offers that it may, whose deadlines are within some time, and names them. Any goroutine may call it.
+func (r *Receiver) Rescue(now protocol.Instant, within time.Duration, ids []protocol.PaymentID, receiver string, send func(to protocol.PublicKey, m wire.Value)) (signed []protocol.PaymentID) {
+	c, offers := r.takeForRescue(now, within, ids, receiver)
 	for _, o := range offers {
 		signed = append(signed, o.id)
 	}
@@ -96,7 +97,7 @@ func (r *Receiver) Rescue(now protocol.Instant, ids []protocol.PaymentID, receiv
 	return signed
 }
 
-func (r *Receiver) takeForRescue(now protocol.Instant, ids []protocol.PaymentID, receiver string) (c *config.Node, offers []*offer) {
+func (r *Receiver) takeForRescue(now protocol.Instant, within time.Duration, ids []protocol.PaymentID, receiver string) (c *config.Node, offers []*offer) {
 	s := &r.shared
 	s.Lock()
 	defer s.Unlock()
@@ -105,7 +106,7 @@ func (r *Receiver) takeForRescue(now protocol.Instant, ids []protocol.PaymentID,
 	}
 	for _, id := range ids {
 		o := r.offers[id]
-		if o == nil || o.rescue.Load() != rescuable || !o.isTo(receiver) || o.tooLateToClaim(now, c.Network.Ledger(c.Self().Ledger)) {
+		if o == nil || o.rescue.Load() != rescuable || !o.isTo(receiver) || o.terms().Deadline.Sub(now) > within || o.tooLateToClaim(now, c.Network.Ledger(c.Self().Ledger)) {
 			continue
 		}
 		_, held := c.Holding(o.terms().Signer())

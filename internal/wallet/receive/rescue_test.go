@@ -10,7 +10,7 @@ import (
 
 // hurry accepts as the front end does, and reports whether a signature was made.
 func (c *counter) hurry(id protocol.PaymentID, customer string) (signed bool) {
-	c.Rescue(clock, []protocol.PaymentID{id}, customer, func(protocol.PublicKey, wire.Value) { signed = true })
+	c.Rescue(clock, time.Hour, []protocol.PaymentID{id}, customer, func(protocol.PublicKey, wire.Value) { signed = true })
 	return signed
 }
 
@@ -64,5 +64,15 @@ func TestOneSendersDustCannotFillTheWayRoundTheCore(t *testing.T) {
 	other.PreparedAt = clock
 	if c.Show(other); !c.hurry(other.Terms.ID(), "") || signed*leastRescued > rescueBytes/2+leastRescued {
 		t.Errorf("%d of the dust went round the core, which must leave room for another sender", signed)
+	}
+}
+
+func TestAnAcceptanceWithTimeToSpareIsLeftToTheCore(t *testing.T) {
+	c, id := starvedWithOffer(t)
+	left := c.offers[id].terms().Deadline.Sub(clock)
+	for _, within := range []time.Duration{left - time.Millisecond, left} {
+		if signed := c.Rescue(clock, within, []protocol.PaymentID{id}, "", func(protocol.PublicKey, wire.Value) {}); len(signed) == 1 != (within == left) {
+			t.Errorf("with %v left, a rescue of those within %v signed %v", left, within, signed)
+		}
 	}
 }
