@@ -1,7 +1,6 @@
 package notary_test
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -261,25 +260,40 @@ func TestAVerdictOutwaitsSlowEndorsements(t *testing.T) {
 	}
 }
 
-// A full block gives each member an equal share, and the seals need more than one.
-func TestOnlyItsCarrierLogsASeal(t *testing.T) {
-	m := newModel(t, 4)
-	logged, observations := map[string]int{}, 0
-	m.tamper = func(from, to string, message wire.Value) wire.Value {
-		if e, ok := message.(*tally.Entry); ok && to == m.names[(e.Member+1)%4] {
-			logged[from], observations = logged[from]+len(e.Carried.Batches), observations+len(e.Said())
+func TestSealsAreLoggedOnceAndTogether(t *testing.T) {
+	for name, c := range map[string]struct {
+		size, authors, entries int
+		fault                  func(*model)
+	}{
+		"a few payments":      {size: 1, authors: 1, entries: 5},
+		"full blocks":         {size: 250, authors: 4, entries: 10}, // Such a block gives each member an equal share.
+		"a member never logs": {size: 1, authors: 1, entries: 5, fault: func(m *model) { m.censored[1] = true }},
+	} {
+		m := newModel(t, 4)
+		if c.fault != nil {
+			c.fault(m)
 		}
-		return message
-	}
-	for i := range 40 {
-		batch := m.submit(m.terms(m.now.Add(time.Minute)), true)
-		batch.Carrier = i / 5 % 4
-		m.tell(batch, m.names...)
-		m.run(50 * time.Millisecond)
-	}
-	m.run(10 * time.Second)
-	if want := map[string]int{"n0": 10, "n1": 10, "n2": 10, "n3": 10}; !maps.Equal(logged, want) || observations > 0 {
-		t.Errorf("they logged %v seals, and %d observations", logged, observations)
+		authors, entries, logged, observations := map[string]bool{}, 0, 0, 0
+		m.tamper = func(from, to string, message wire.Value) wire.Value {
+			if e, ok := message.(*tally.Entry); ok && to == m.names[(e.Member+1)%4] && !m.censored[e.Member] {
+				authors[from], entries, logged, observations = true, entries+1, logged+len(e.Carried.Batches), observations+len(e.Said())
+			}
+			return message
+		}
+		m.tell(&protocol.Arrivals{Payments: 1 << 20, Held: 1 << 20}, m.names...)
+		for i := range 80 {
+			var submits []*protocol.Submit
+			for range c.size {
+				submits = append(submits, &protocol.Submit{Responses: []protocol.Response{{Terms: m.terms(m.now.Add(time.Minute)), Accept: true}}})
+			}
+			for _, name := range m.names {
+				m.send("wallet", name, m.batches(submits, true, i/5%4)[0])
+			}
+			m.run(25 * time.Millisecond)
+		}
+		if m.run(10 * time.Second); logged != 80 || observations > 0 || entries > c.entries || len(authors) < c.authors {
+			t.Errorf("%s: %v logged %d seals and %d observations, in %d entries", name, authors, logged, observations, entries)
+		}
 	}
 }
 

@@ -17,10 +17,10 @@ import (
 // BenchmarkBatches offers a committee the batches of one busy wallet, as in corridor, or of many, as in meridian, on real disks and links.
 // The CPU is that of the whole process, whose wallets only send what was signed beforehand, and whose ledgers only count.
 func BenchmarkBatches(b *testing.B) {
-	const seconds, gap = 6, 30 * time.Millisecond
+	const seconds, gap = 6, protocol.LongestBeat
 	for _, load := range []struct{ members, wallets, rate, dead int }{
 		{4, 1, 8000, 0}, {4, 1, 8000, 1}, {4, 1, 40_000, 0}, {4, 1, 40_000, 1},
-		{7, 32, 8000, 0}, {7, 32, 8000, 1}, {7, 32, 30_000, 0}, {7, 32, 30_000, 1},
+		{7, 32, 2800, 0}, {7, 32, 2800, 1}, {7, 32, 8000, 0}, {7, 32, 8000, 1}, {7, 32, 30_000, 0}, {7, 32, 30_000, 1},
 	} {
 		b.Run(fmt.Sprintf("members=%d/rate=%d/dead=%d", load.members, load.rate, load.dead), func(b *testing.B) {
 			c := newCluster(b, load.members)
@@ -48,7 +48,6 @@ func BenchmarkBatches(b *testing.B) {
 				shell := node.NewShell(&config.Node{File: config.File{Name: f.name, Data: b.TempDir()}, Key: keyOf(f.name), Network: c.network}, node.Real())
 				shell.TickEvery = gap
 				go func() { _ = shell.Run(b.Context(), f) }()
-				time.Sleep(gap / time.Duration(len(feeders)))
 			}
 			time.Sleep(time.Second)
 			began, cpu := time.Now(), cpuTime()
@@ -123,7 +122,7 @@ func (f *feeder) Step(_ protocol.Instant, from string, input any) {
 				for _, m := range f.batches[0] {
 					f.out.Send(name, m)
 				}
-			case f.arrivals > 0 && f.wait%4 == 0:
+			case f.arrivals > 0 && f.wait%2 == 0:
 				f.out.Send(name, &protocol.Arrivals{Payments: 8 * f.arrivals, Held: 8 * f.arrivals})
 			}
 		}

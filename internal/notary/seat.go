@@ -2,6 +2,7 @@ package notary
 
 import (
 	"slices"
+	"time"
 
 	"example.com/relay/internal/notary/committee/archive"
 	"example.com/relay/internal/notary/committee/batch"
@@ -17,6 +18,9 @@ import (
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
+
+// batchesKept is the least time for which a batch is remembered, so that it is not hashed again when the log brings it.
+const batchesKept = 2 * time.Second
 
 // A seat is this notary's part in one committee.
 type seat struct {
@@ -145,6 +149,7 @@ func (s *seat) step(from string, input any) {
 		// One that we will not propose waits for its author's turn.
 		if s.mayOffer(from, m) {
 			s.log.Offer(member, m.Logged())
+			s.offered(member, m)
 		}
 	case *deliver.Endorsement:
 		s.compare(member, m.Height, m.History)
@@ -221,17 +226,19 @@ func (s *seat) ready(chores bool) {
 		}
 		s.signCharter(chores)
 		s.publish(chores)
-		s.logCarried()
+		s.logUnsealed()
+		s.logSealed()
 	} else if !s.fork.halted {
 		s.askToJoin(chores)
 	}
 	s.remember()
 	s.desk.Ready(s.clock)
 	if chores {
-		if s.clock.Sub(s.aged) >= 2*logEvery {
+		if s.clock.Sub(s.aged) >= batchesKept {
 			s.aged = s.clock
 			s.batches.Age()
 		}
+		s.dropSealed()
 		s.show()
 		s.callMuster()
 		s.closePast()

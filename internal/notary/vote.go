@@ -149,8 +149,6 @@ func (s *seat) gatherSeals() {
 		if 2*news > len(b.Payments) {
 			s.useful = s.clock
 		}
-		if b.Carrier == s.me && !c.Carried {
-			s.carrySealed(c)
-		}
+		s.carrySealed(c)
 	}
 }
