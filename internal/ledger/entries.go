@@ -88,7 +88,7 @@ func (l *leader) apply(at raftlog.Position, data []byte) bool {
 	p := l.proposals[0]
 	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
 	if !onlyRows(p.commands) {
-		l.lister.Committed(l.clock, l.clock.Sub(p.began))
+		l.lister.Committed(l.clock, l.clock.Sub(p.began), l.beat.Every)
 	}
 	l.book.Enter(p.entry)
 	for _, c := range p.commands {

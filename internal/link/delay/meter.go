@@ -3,6 +3,7 @@ package delay
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/relay/internal/node"
@@ -79,13 +80,21 @@ func (m *Meter) Farthest() (farthest time.Duration) {
 	return farthest
 }
 
-// Delays lists the round trips that are known, as a listing does.
+// Everyone, as a listed peer, stands for all that the listing does not name.
+const Everyone = ""
+
+// Delays lists the round trips that are known, in order, as a listing does. If all are zero it names
+// only Everyone, so that in one machine room the peers that come and go are no news to the whole network.
 func (m *Meter) Delays() (delays []protocol.Delay) {
+	if m.Farthest() == 0 && slices.ContainsFunc(m.trips, func(t *trip) bool { return t.known }) {
+		return []protocol.Delay{{Peer: Everyone}}
+	}
 	for _, t := range m.trips {
 		if t.known && len(delays) < protocol.MaxDelays {
 			delays = append(delays, protocol.Delay{Peer: t.peer, RoundTrip: t.value})
 		}
 	}
+	slices.SortFunc(delays, func(a, b protocol.Delay) int { return strings.Compare(a.Peer, b.Peer) })
 	return delays
 }
 
@@ -166,4 +175,9 @@ func (m *Meter) interval() time.Duration {
 		return echoSoon
 	}
 	return echoIdle
+}
+
+// Same reports whether two listings give the same delays.
+func Same(a, b *protocol.Listing) bool {
+	return a.Commit == b.Commit && slices.Equal(a.Delays, b.Delays)
 }

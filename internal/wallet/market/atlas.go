@@ -25,7 +25,8 @@ type site struct {
 // delays are those of one listing.
 type delays struct {
 	peers    map[string]time.Duration
-	bound    time.Duration   // For a peer that it does not name.
+	bound    time.Duration   // Its ledger's published one.
+	rest     time.Duration   // For a peer that it does not name.
 	notaries []time.Duration // In the order of our trust.
 	missing  uint64          // A bit for each of those whose votes are often missing,
 	guessed  uint64          // and for each that it does not name.
@@ -40,7 +41,7 @@ func (d *delays) to(peer string) time.Duration {
 	if listed, ok := d.peers[peer]; ok {
 		return listed
 	}
-	return d.bound
+	return d.rest
 }
 
 func (m *Market) readDelays(l *protocol.Listing, bound time.Duration) delays {
@@ -51,12 +52,16 @@ func (m *Market) readDelays(l *protocol.Listing, bound time.Duration) delays {
 			d.peers[seen.Peer], missing[seen.Peer] = plausible(seen.RoundTrip)/2, seen.Missing >= delay.OftenMissing
 		}
 	}
+	rest, whole := d.peers[delay.Everyone]
+	if d.rest = d.bound; whole {
+		d.rest = rest
+	}
 	for i, p := range m.notaries {
 		if p == nil {
 			continue
 		}
 		d.notaries[i] = d.to(p.Name)
-		if _, named := d.peers[p.Name]; !named {
+		if _, named := d.peers[p.Name]; !named && !whole {
 			d.guessed |= 1 << i
 		}
 		if missing[p.Name] {
@@ -120,11 +125,15 @@ func (m *Market) courseOf(e *Edge) *course {
 
 // reach is the delay from a site's wallet to another's ledger. If it does not measure that one's wallet, the way by a notary that both measure is no shorter.
 func (s *site) reach(other *site) time.Duration {
-	d := s.wallet.to(other.walletName) + other.toWallet
-	if _, measured := s.wallet.peers[other.walletName]; !measured {
-		for i, first := range s.wallet.notaries {
-			d = min(d, first+other.ledger.notaries[i])
-		}
+	if d, measured := s.wallet.peers[other.walletName]; measured {
+		return d + other.toWallet
+	}
+	d := s.wallet.bound + other.toWallet
+	for i := 0; i < len(s.wallet.notaries) && d > 0; i++ {
+		d = min(d, s.wallet.notaries[i]+other.ledger.notaries[i])
+	}
+	if len(s.wallet.notaries) == 0 {
+		return min(d, s.wallet.rest+other.toWallet)
 	}
 	return d
 }

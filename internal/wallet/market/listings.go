@@ -188,7 +188,7 @@ const relistGap = 500 * time.Millisecond
 
 // relist tells the other wallets when our round trips, or our customers' standing consent, have changed.
 func (m *Market) relist() {
-	m.listings.stale = m.meter.Changed() || m.listings.stale
+	m.listings.stale = m.meter.Changed() && !slices.Equal(m.meter.Delays(), m.listing.Delays) || m.listings.stale
 	if !m.listings.stale {
 		return
 	}

@@ -2,8 +2,8 @@
 package listing
 
 import (
+	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -21,6 +21,8 @@ const (
 	doublingTime  = time.Minute
 	// A commit of less than this counts as nothing. Two syncs on a busy machine take as long, and no route is worth changing for it.
 	leastCommit = 30 * time.Millisecond
+	// A beat shows that the network is loaded, so a commit does not rise to less than so many of them.
+	beatsPerCommit = 3
 	// A ledger that wallets avoid for its slowness has no commits to time, and would never clear itself.
 	commitMemory = 5 * time.Minute
 	// A vote may be late by a sync and a round or two, and by many more rounds on a machine that is short of CPU.
@@ -96,8 +98,8 @@ func (l *Lister) Watched(now protocol.Instant, member string, wallet bool) {
 	l.Meter.Measure(now, member)
 }
 
-// Committed takes the time from an entry's proposal to its commit.
-func (l *Lister) Committed(now protocol.Instant, took time.Duration) {
+// Committed takes the time from an entry's proposal to its commit, and the leader's beat.
+func (l *Lister) Committed(now protocol.Instant, took, beat time.Duration) {
 	l.Meter.Busy()
 	if took > 0 && (l.quickest == 0 || took < l.quickest) {
 		l.quickest = took
@@ -110,7 +112,9 @@ func (l *Lister) Committed(now protocol.Instant, took time.Duration) {
 		l.quickest = 0
 	}
 	was, _ := l.commit.Value()
-	l.commit.Add(l.quickest, l.Meter.Strain)
+	if l.quickest <= was || l.quickest > beatsPerCommit*beat {
+		l.commit.Add(l.quickest, l.Meter.Strain)
+	}
 	if is, _ := l.commit.Value(); is != was {
 		l.stale, l.restless = true, min(max(l.restless, now), now.Add(mostDoublings*doublingTime)).Add(doublingTime)
 	}
@@ -176,12 +180,14 @@ func walletWith(directory *config.Directory, key protocol.Key) string {
 // delays are the meter's, and the missing votes.
 func (l *Lister) delays(now protocol.Instant) []protocol.Delay {
 	delays := l.Meter.Delays()
-	for i, d := range delays {
-		if a := l.attendance[d.Peer]; a != nil {
-			delays[i].Missing = a.Missing(now)
+	for _, name := range slices.Sorted(maps.Keys(l.attendance)) {
+		missing := l.attendance[name].Missing(now)
+		if i := slices.IndexFunc(delays, func(d protocol.Delay) bool { return d.Peer == name }); i >= 0 {
+			delays[i].Missing = missing
+		} else if _, measured := l.Meter.RoundTrip(name); measured && missing > 0 && len(delays) < protocol.MaxDelays {
+			delays = append(delays, protocol.Delay{Peer: name, Missing: missing})
 		}
 	}
-	slices.SortFunc(delays, func(a, b protocol.Delay) int { return strings.Compare(a.Peer, b.Peer) })
 	return delays
 }
 
@@ -202,7 +208,7 @@ func (l *Lister) Ready(now protocol.Instant, strain node.Strain) {
 	l.stale = false
 	listing := &protocol.Listing{Issued: now, Delays: l.delays(now)}
 	listing.Commit, _ = l.commit.Value()
-	if l.listed != nil && l.listed.Commit == listing.Commit && slices.Equal(l.listed.Delays, listing.Delays) {
+	if l.listed != nil && delay.Same(l.listed, listing) {
 		return // A peer has only come back.
 	}
 	l.issued, l.listed = now, listing

@@ -60,7 +60,7 @@ func TestALeaderAccusesNoNotaryUnderLoad(t *testing.T) {
 func run(l *Lister, now *protocol.Instant, d time.Duration, commit func() time.Duration) (listings []*protocol.Listing, measured map[string]bool) {
 	measured = map[string]bool{}
 	for end := now.Add(d); *now < end; *now = now.Add(20 * ms) {
-		l.Committed(*now, commit())
+		l.Committed(*now, commit(), 0)
 		l.Ready(*now, 0)
 		for _, e := range l.out.Take().Send {
 			switch m := e.Message.(type) {
@@ -110,5 +110,26 @@ func TestCommitsThatFollowTheLoadAreSeldomListed(t *testing.T) {
 	}
 	if listings, _ := run(l, &now, time.Minute, func() time.Duration { return 150 * ms }); len(listings) != 1 || listings[0].Commit != 150*ms {
 		t.Errorf("a lasting change is listed %d times", len(listings))
+	}
+}
+
+func TestAnAccusationIsListedBesideEveryone(t *testing.T) {
+	t.Parallel()
+	directory, committee := notaries(t)
+	now := protocol.Instant(0).Add(time.Hour)
+	l := New(now, protocol.KeyFromSeed(protocol.Hash{}), protocol.Hash{}, new(node.Outbox))
+	l.Watched(now, "wallet", true)
+	run(l, &now, time.Second, func() time.Duration { return ms })
+	l.Meet(now, directory, committee.Identities())
+	if listings, _ := run(l, &now, 5*time.Second, func() time.Duration { return ms }); listings != nil {
+		t.Errorf("it lists %v for peers that are as near as the rest", listings[0].Delays)
+	}
+	for range 100 {
+		now = now.Add(20 * ms)
+		l.Voted(now, directory, &verdicts.Roll{Committee: &committee, Late: []time.Duration{0, 0, 0, time.Second}}, protocol.Key{})
+	}
+	listings, _ := run(l, &now, time.Second, func() time.Duration { return ms })
+	if len(listings) != 1 || len(listings[0].Delays) != 2 || listings[0].Delays[1].Peer != suspect || listings[0].Delays[1].Missing == 0 {
+		t.Errorf("it lists %+v", listings)
 	}
 }
