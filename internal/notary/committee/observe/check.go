@@ -220,7 +220,7 @@ func (o *Observer) answerFromArchive(now Time, sub *Submission) bool {
 		sub.absent = now.Steady
 		return false
 	}
-	o.pushAgain(now, sub, verdict)
+	o.pushAgain(now, sub, verdict, sub.Ledgers)
 	return true
 }
 

@@ -97,9 +97,16 @@ func (o *Observer) accept(now Time, sub *Submission) {
 	}
 	sub.payment = p
 	o.want(p, sub.batch.sources...)
-	if p.verdict.Known() && p.submitted {
-		o.pushAgain(now, sub, p.verdict)
-	} else if p.verdict.Known() && o.member.Desk.OnDuty(p.verdict) {
+	switch {
+	case !p.verdict.Known():
+	case p.repeated:
+		o.pushAgain(now, sub, p.verdict, sub.Ledgers)
+	case p.submitted: // As a rule its ledger is only slow, so at first just those on duty answer, to that alone.
+		if wallet := o.member.Ledgers.Network.Member(by.Name); wallet != nil && o.member.Desk.OnDuty(p.verdict) {
+			o.pushAgain(now, sub, p.verdict, []string{wallet.Ledger})
+		}
+		p.repeated = true
+	case o.member.Desk.OnDuty(p.verdict):
 		o.member.Desk.Push(p.verdict, sub.Ledgers) // It did not know whom to send its vote.
 	}
 	if p.ledgers == nil {
@@ -119,11 +126,10 @@ func (o *Observer) observeAnswer(now Time, p *Payment, e Evidence, at protocol.I
 	o.observe(now, p, e.Observation, at, sub)
 }
 
-// pushAgain answers a repeated Submit: the wallet is still waiting, so someone has failed it.
-// Every member does so, to every ledger named, and the caller pays for that.
-func (o *Observer) pushAgain(now Time, sub *Submission, verdict deliver.Place) {
-	if o.member.Pushes.Allow(now.Steady, sub.batch.From, len(sub.Ledgers)) {
-		o.member.Desk.Push(verdict, sub.Ledgers)
+// pushAgain answers a repeated Submit: the wallet is still waiting, so someone may have failed it. The caller pays for that.
+func (o *Observer) pushAgain(now Time, sub *Submission, verdict deliver.Place, ledgers []string) {
+	if o.member.Pushes.Allow(now.Steady, sub.batch.From, len(ledgers)) {
+		o.member.Desk.Push(verdict, ledgers)
 	}
 }
 

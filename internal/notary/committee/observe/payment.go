@@ -52,6 +52,7 @@ type Payment struct {
 	sources   []Source // The callers that want its verdict. With none, it is a rumour.
 	berth     berth    // Zero unless a caller holds room for it.
 	submitted bool     // The receiver's wallet has been heard from.
+	repeated  bool     // It has been so again, since the verdict.
 	credited  bool     // Its ledger had counted the payment.
 	ledgers   []string
 	listeners []string      // Replicas of those that have had some votes, and no certificate.
