@@ -19,6 +19,8 @@ func init() {
 	wire.Register[Votes](70)
 	wire.Register[Leaves](71)
 	wire.Register[Unarchived](72)
+	wire.Register[Seals](74)
+	wire.Register[Reminder](75)
 }
 
 // WatchCharters asks a notary for Charters, now and at every change.
@@ -58,11 +60,12 @@ type Submit struct {
 	Responses []Response
 	Signature Signature // Of the Answers of its tree's root.
 	Fast      bool      // Members should vote for the root, and not wait for the log.
-	Carrier   int       // The member who sends the ledgers their Leaves, and the log the batch.
+	Carrier   int       // The member who sends the ledgers their Leaves, and the log a batch that gets no seal.
+	Gather    bool      // The carrier sends the ledgers all the votes together, as Seals, so the others need send them none.
 }
 
 func (m *Submit) Code(c *wire.Coder) {
-	c.Fields(&m.Committee, wire.List(&m.Responses), &m.Signature, &m.Fast, &m.Carrier)
+	c.Fields(&m.Committee, wire.List(&m.Responses), &m.Signature, &m.Fast, &m.Carrier, &m.Gather)
 }
 
 // Verdicts lists what the responses ask for.
@@ -241,3 +244,37 @@ type Leaves struct {
 func (m *Leaves) Code(c *wire.Coder) {
 	c.Fields(&m.Committee, &m.Root, wire.List(&m.Leaves), wire.Optional(&m.Signature))
 }
+
+// Seals are every member's votes for some batches, and the leaves of those that concern one ledger.
+type Seals struct {
+	Committee CommitteeID
+	Epoch     Hash
+	Rounds    []Round
+	Leaves    []Leaves // Their committee is left out.
+}
+
+// MaxSealed bounds the Leaves of one Seals, and also the votes in all its rounds.
+const MaxSealed = 256
+
+func (m *Seals) Code(c *wire.Coder) {
+	c.Fields(&m.Committee, &m.Epoch, wire.List(&m.Rounds), wire.List(&m.Leaves))
+}
+
+// A Round is the fast Votes of those members that voted for the very same batches.
+type Round struct {
+	Roots []Hash
+	Votes []Vote // With no paths.
+}
+
+func (r *Round) Code(c *wire.Coder) { c.Fields(wire.List(&r.Roots), wire.List(&r.Votes)) }
+
+// A Reminder names the payments that were decided a while ago, and whose Seals one carrier should have sent a ledger.
+// If the ledger still waits for any, it asks the sender for those, and returns the Reminder without its payments.
+// The sender then sends that carrier's Seals too, for a while.
+type Reminder struct {
+	Committee CommitteeID
+	Carrier   int
+	Payments  []PaymentID
+}
+
+func (m *Reminder) Code(c *wire.Coder) { c.Fields(&m.Committee, &m.Carrier, wire.List(&m.Payments)) }

@@ -149,6 +149,10 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.verdicts.Votes(now, member, m)
 	case *protocol.Unarchived:
 		l.asker.Unarchived(member, m)
+	case *protocol.Seals:
+		l.verdicts.Seals(now, member, m)
+	case *protocol.Reminder:
+		l.verdicts.Reminder(now, member, m)
 	case *protocol.Leaves:
 		l.verdicts.Leaves(now, member, m)
 	case *protocol.Request:

@@ -244,3 +244,72 @@ func TestALeaderKeepsNoPaddedLeaf(t *testing.T) {
 	}
 	runtime.KeepAlive(p)
 }
+
+// gathered returns what an honest carrier would send. Two of the members have had a round with another batch in it.
+func (p *poll) gathered() *protocol.Seals {
+	leaf := p.leaves.Leaves[0]
+	m := &protocol.Seals{Committee: ours.ID(), Epoch: protocol.Hash{1}, Rounds: []protocol.Round{{Roots: []protocol.Hash{p.leaves.Root}}, {Roots: []protocol.Hash{{}, p.leaves.Root}}}}
+	m.Leaves = []protocol.Leaves{{Root: p.leaves.Root, Leaves: []protocol.Leaf{{Payment: leaf.Payment, Execute: true}}, Signature: new(leaf.Acceptance.Signature)}}
+	for member, key := range ours.keys {
+		round := &m.Rounds[member/2]
+		votes := &protocol.Votes{Committee: m.Committee, Fast: true, Epoch: m.Epoch, Member: member, Roots: round.Roots}
+		ballot.Sign(votes, key, new(protocol.Verified))
+		round.Votes = append(round.Votes, protocol.Vote{Member: member, Signature: votes.Signature})
+	}
+	return m
+}
+
+func TestALeaderTakesOnlyWholeAndGenuineSeals(t *testing.T) {
+	t.Parallel()
+	for name, doctor := range map[string]func(*protocol.Seals){
+		"true":                   nil,
+		"a vote is lacking":      func(m *protocol.Seals) { m.Rounds[0].Votes = m.Rounds[0].Votes[1:] },
+		"a vote is there twice":  func(m *protocol.Seals) { m.Rounds[0].Votes[0] = m.Rounds[0].Votes[1] },
+		"a vote is forged":       func(m *protocol.Seals) { m.Rounds[1].Votes[0].Signature[0]++ },
+		"a vote is a stranger's": func(m *protocol.Seals) { m.Rounds[1].Votes[0].Member = 4 },
+		"another epoch":          func(m *protocol.Seals) { m.Epoch[0]++ },
+		"a round with no batch":  func(m *protocol.Seals) { m.Rounds[0].Roots = nil },
+		"a turned leaf":          func(m *protocol.Seals) { m.Leaves[0].Leaves[0].Execute = false },
+		"a false acceptance":     func(m *protocol.Seals) { m.Leaves[0].Signature[0]++ },
+		"no acceptance":          func(m *protocol.Seals) { m.Leaves[0].Signature = nil },
+		"too many rounds":        func(m *protocol.Seals) { m.Rounds = append(m.Rounds, make([]protocol.Round, protocol.MaxSealed)...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPoll(t)
+			p.member("wallet").ok(p.payment)
+			if m := p.gathered(); doctor != nil {
+				doctor(m)
+				p.from(0, m)
+				p.pass(time.Second)
+				p.wantState(p.payment, protocol.Prepared)
+			}
+			p.from(1, p.gathered())
+			p.pass(time.Second)
+			if e := p.wantState(p.payment, protocol.Executed); !e.Certificate.Proves(e.Verdict(), &ours.Committee) || !e.Terms.Accepted(e.Acceptance) {
+				t.Error("its certificate proves nothing")
+			}
+		})
+	}
+}
+
+func TestAReminderIsAnsweredOnceAndOnlyIfTheVerdictWasMissed(t *testing.T) {
+	t.Parallel()
+	for _, missed := range []bool{true, false} {
+		p := newPoll(t)
+		deputy := p.member(p.nameOf(1))
+		p.member("wallet").ok(p.payment)
+		p.pass(time.Second)
+		swept, want := len(heard[*protocol.Ask](deputy)), 1
+		if !missed {
+			p.from(0, p.gathered())
+			want = 0
+		}
+		for range 3 {
+			p.from(1, &protocol.Reminder{Committee: ours.ID(), Payments: []protocol.PaymentID{p.payment.Terms.ID(), {1}}})
+		}
+		p.pass(time.Second)
+		if asks, answers := len(heard[*protocol.Ask](deputy))-swept, len(heard[*protocol.Reminder](deputy)); asks != want || answers != want {
+			t.Errorf("missed is %v, and it sent %d questions and %d answers", missed, asks, answers)
+		}
+	}
+}

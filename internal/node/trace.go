@@ -54,6 +54,12 @@ func trace(direction, peer string, message any) {
 		for _, id := range m.Payments {
 			log("vote", id, "fast", m.Fast)
 		}
+	case *protocol.Seals:
+		for _, batch := range m.Leaves {
+			for _, p := range batch.Leaves {
+				log("seal", p.Payment, "execute", p.Execute)
+			}
+		}
 	case *protocol.Ask:
 		for i := range m.Payments {
 			log("ask", m.Payments[i].ID())

@@ -202,6 +202,10 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		if beat := n.rounds.Beat(); beat.Every > 0 {
 			n.out.Send(from, &beat)
 		}
+	case *protocol.Reminder:
+		if s := n.seat(m.Committee); s != nil && n.network.Is(from, config.Replica) {
+			s.relay.Missed(n.clock, n.network.Member(from).Ledger, m.Carrier)
+		}
 	case *protocol.Arrivals:
 		n.credit.Grant(from, m)
 	case node.Queued:

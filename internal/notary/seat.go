@@ -93,6 +93,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses, Missing: s.missing}
 	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
 	s.fast = fastpath.New[*observe.Batch](s.committee, s.me, s.key, &s.verified)
+	s.relay = deliver.NewRelay(s.committee, s.me, &n.ledgers, &n.out)
 	s.muster, s.opened = quorumread.New(s.committee), n.clock
 	s.unfilled = n.disk.Get(store.Unfilled.Key(id)) != nil
 	s.observer = observe.New(observe.Member{
@@ -174,7 +175,7 @@ func (s *seat) step(from string, input any) {
 		}
 	case *protocol.Votes:
 		if s.limits.votes.Allow(s.clock, from, 1) {
-			s.fast.Hear(member, m)
+			s.fast.Hear(s.clock, member, m)
 		}
 	case *Shown:
 		s.shown(from, m)
@@ -239,6 +240,7 @@ func (s *seat) ready(chores bool) {
 			s.batches.Age()
 		}
 		s.dropSealed()
+		s.relay.Remind(s.clock)
 		s.show()
 		s.callMuster()
 		s.closePast()

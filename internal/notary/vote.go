@@ -27,6 +27,7 @@ type candidate = fastpath.Batch[*observe.Batch]
 // voting is the part of a seat that feeds the fast path.
 type voting struct {
 	fast    *fastpath.Path[*observe.Batch]
+	relay   *deliver.Relay
 	durable []*candidate     // Those whose observations have been synced.
 	useful  protocol.Instant // When a seal last brought most of its verdicts before the log did.
 }
@@ -71,7 +72,7 @@ func (s *seat) voteWhenSynced(batches []*observe.Batch) {
 	began := s.clock
 	s.afterSync(func() {
 		for _, b := range batches {
-			s.durable = append(s.durable, &candidate{Of: b, Root: b.Sheet.Root(), Caller: b.From, Began: began, Quiet: b.Quiet})
+			s.durable = append(s.durable, &candidate{Of: b, Root: b.Sheet.Root(), Caller: b.From, Began: began, Quiet: b.Quiet, Awaited: b.Gather && b.Carrier == s.me})
 		}
 	})
 }
@@ -90,12 +91,17 @@ func (s *seat) vote() {
 	// Members that have the same batches in a round then sign the same tree, which a ledger stores once.
 	slices.SortFunc(backed, func(a, b *candidate) int { return a.Root.Compare(b.Root) })
 	for round := range slices.Chunk(backed, protocol.MaxRoots) {
-		m := s.fast.Vote(s.count.EpochHistory, round)
+		m := s.fast.Vote(s.clock, s.count.EpochHistory, round)
 		var notices deliver.Notices
-		var carriers uint64 // The set of members that wait for the votes, to put them into the log.
+		var carriers uint64 // The set of members that wait for the votes, to pass them on.
 		for _, c := range round {
-			for i := 0; i < len(c.Of.Submissions) && !c.Quiet; i++ {
-				notices.Add(c.Of.Sheet.At(i), c.Of.Submissions[i].Ledgers, c.Of.Carrier == s.me)
+			if c.Of.Gather {
+				s.relay.Voted(s.clock, c.Of, c.Of.Sheet, c.Of.Carrier)
+				carriers |= 1 << c.Of.Carrier &^ (1 << s.me)
+			}
+			// While some member's votes are lacking or late, the ledgers must see for themselves whose.
+			if !c.Quiet && (!c.Of.Gather || s.fast.Patience(c.Caller) == 0 || s.fast.Straggling()) {
+				c.Of.Notify(&notices, c.Of.Carrier == s.me, func(string) bool { return true })
 			}
 			switch carrier := s.fast.Carrier(c.Of.Carrier); {
 			case !c.Quiet && !s.busy():
@@ -123,7 +129,7 @@ func (s *seat) release(b *observe.Batch) {
 	}
 }
 
-// gatherSeals acts on the batches that every member has now voted for. The ledgers have added up the votes for themselves.
+// gatherSeals acts on the batches that every member has now voted for.
 func (s *seat) gatherSeals() {
 	sealed, forgers := s.fast.Ready(s.clock)
 	s.wakeAt(s.fast.Due())
@@ -137,7 +143,9 @@ func (s *seat) gatherSeals() {
 	}
 	for _, c := range sealed {
 		b, news := c.Of, 0
-		b.Sheet.Sealed(c.Seal)
+		if b.Sheet.Sealed(c.Seal); b.Gather {
+			s.relay.Sealed(b, b.Sheet, b.Carrier)
+		}
 		for i, p := range b.Payments {
 			if !p.Decided() {
 				news++
@@ -151,4 +159,5 @@ func (s *seat) gatherSeals() {
 		}
 		s.carrySealed(c)
 	}
+	s.relay.Send()
 }

@@ -64,7 +64,7 @@ func momentous(message wire.Value) bool {
 		return momentous(m.Body)
 	case *protocol.Changes:
 		return len(m.Escrows)+len(m.Briefs) > 0
-	case *protocol.Prepare, *protocol.Void, *protocol.Receive, *protocol.Claim, *protocol.Submit, *protocol.Votes, *protocol.Verdicts, *tally.Entry:
+	case *protocol.Prepare, *protocol.Void, *protocol.Receive, *protocol.Claim, *protocol.Submit, *protocol.Votes, *protocol.Seals, *protocol.Verdicts, *tally.Entry:
 		return true
 	case *replication.Fetch, *replication.Standing, *statesync.Fetch:
 		return true

@@ -23,6 +23,32 @@ func New(m *protocol.Votes) *Ballot {
 	return b
 }
 
+// Deal gives each of some roots the first ballot of each member that a carrier has passed on for it.
+// It adds the signatures of those to some checks, so that all can be verified together.
+func Deal(c *protocol.Committee, m *protocol.Seals, byRoot map[protocol.Hash][]*Ballot, checks *[]protocol.Check) {
+	for _, round := range m.Rounds {
+		shared := Ballot{votes: protocol.Votes{Committee: m.Committee, Fast: true, Epoch: m.Epoch, Roots: round.Roots}}
+		if !shared.votes.Valid() {
+			continue
+		}
+		cast := make([]*Ballot, len(round.Votes))
+		for _, root := range round.Roots {
+			ballots := byRoot[root]
+			for i, v := range round.Votes {
+				if v.Member < 0 || v.Member >= len(ballots) || ballots[v.Member] != nil {
+					continue
+				}
+				if cast[i] == nil {
+					shared.votes.Member, shared.votes.Signature = v.Member, v.Signature
+					*checks = append(*checks, shared.check(c.Members[v.Member].Key))
+					cast[i] = new(shared)
+				}
+				ballots[v.Member] = cast[i]
+			}
+		}
+	}
+}
+
 // Sign returns a member's own ballot, and fills in the signature of its votes.
 func Sign(m *protocol.Votes, key protocol.PrivateKey, verified *protocol.Verified) *Ballot {
 	b := New(m)

@@ -34,6 +34,8 @@ const (
 	quietTicks = 10
 	// Fewer arrivals than this are not worth a message: a notary takes that many Submits on trust.
 	LeastArrivals = 64
+	// Fewer than manyArrivals are told only once in arrivalTicks. That is a quarter of what a notary takes on trust at once.
+	manyArrivals, arrivalTicks = 256, 20
 	// Each member may tell of so many verdicts of each kind a second whose escrows are not here. The latest strayKept are kept.
 	strayRate = 2000
 	strayKept = 1 << 14
@@ -51,6 +53,7 @@ type Asker struct {
 	notaries []*notary
 	asked    protocol.Instant
 	arrivals int // Atomic escrows that are the last of their routes, and bars, since the notaries were last told.
+	told     int // The tick of that.
 	overdue  []*questions
 	rationed flow.Room // The questions that committees have rationed, by sender. Each use sets its size.
 	foremost string    // Who last brought a verdict that nobody else had.
@@ -151,11 +154,11 @@ func (a *Asker) Lose(name string) {
 // Tick takes a node.Tick.
 func (a *Asker) Tick() {
 	a.ticks++
-	if a.arrivals >= LeastArrivals {
+	if a.arrivals >= manyArrivals || a.arrivals >= LeastArrivals && a.ticks >= a.told+arrivalTicks {
 		for _, n := range a.notaries {
 			a.out.SendLazily(n.name, &protocol.Arrivals{Payments: a.arrivals, Held: a.book.HeldCount()})
 		}
-		a.arrivals = 0
+		a.arrivals, a.told = 0, a.ticks
 	}
 	for _, n := range a.notaries {
 		if n.through == protocol.Present && a.ticks >= n.tick {
@@ -353,5 +356,13 @@ func (a *Asker) AskAbout(payments []protocol.PaymentID) {
 			}
 		}
 		a.sendAsk(n, its, true)
+	}
+}
+
+// Missed answers a member's Reminder, if any of its payments still wait.
+func (a *Asker) Missed(member string, m *protocol.Reminder, payments []protocol.Terms) {
+	if len(payments) > 0 {
+		a.out.Send(member, &protocol.Reminder{Committee: m.Committee, Carrier: m.Carrier})
+		a.sendAsk(&notary{name: member}, payments, true)
 	}
 }

@@ -49,12 +49,13 @@ type Tally struct {
 
 // A payment is how far the verdict of a held one has come. It is kept in its first escrow's marks.
 type payment struct {
-	id      protocol.PaymentID
-	use     int        // How often its memory has been used before.
-	held    *book.Held // Nil once it has settled.
-	touched bool
-	charged string           // The ration that its last question came from, if any,
-	asked   protocol.Instant // and when.
+	id        protocol.PaymentID
+	use       int        // How often its memory has been used before.
+	held      *book.Held // Nil once it has settled.
+	touched   bool
+	charged   string           // The ration that its last question came from, if any,
+	asked     protocol.Instant // and when.
+	reminders uint64           // The set of members that have sent one of it.
 	hearing
 	burden
 	room usual

@@ -6,6 +6,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // MaxLedgers bounds those that are heeded of one answer in a Submit.
@@ -88,7 +89,7 @@ type Notices []*notice
 type notice struct {
 	ledger   string
 	payments []protocol.PaymentID
-	leaves   []*protocol.Leaves
+	leaves   []protocol.Leaves
 }
 
 // Add has some ledgers told of a verdict, and sent its leaf too if this member carries those. A sheet's verdicts must come together.
@@ -110,12 +111,13 @@ func (ns *Notices) Add(p Place, ledgers []string, carries bool) {
 			continue
 		}
 		if root := p.sheet.Root(); len(n.leaves) == 0 || n.leaves[len(n.leaves)-1].Root != root {
-			m := &protocol.Leaves{Root: root}
-			if n.leaves = append(n.leaves, m); p.Fast() {
+			m := protocol.Leaves{Root: root}
+			if p.Fast() {
 				m.Signature = &p.sheet.batch.Signature
 			}
+			n.leaves = append(n.leaves, m)
 		}
-		last := n.leaves[len(n.leaves)-1]
+		last := &n.leaves[len(n.leaves)-1]
 		last.Leaves = append(last.Leaves, leaf)
 	}
 }
@@ -125,14 +127,16 @@ func (l *Ledgers) Announce(out *node.Outbox, m *protocol.Votes, notices Notices)
 	for _, n := range notices {
 		votes := *m
 		votes.Payments = n.payments
-		for _, leaves := range n.leaves {
-			leaves.Committee = m.Committee
+		for i := range n.leaves {
+			n.leaves[i].Committee = m.Committee
+			l.send(out, n.ledger, &n.leaves[i])
 		}
-		for _, to := range l.recipients(n.ledger) {
-			for _, leaves := range n.leaves {
-				out.Send(to, leaves)
-			}
-			out.Send(to, &votes)
-		}
+		l.send(out, n.ledger, &votes)
+	}
+}
+
+func (l *Ledgers) send(out *node.Outbox, ledger string, m wire.Value) {
+	for _, to := range l.recipients(ledger) {
+		out.Send(to, m)
 	}
 }

@@ -8,6 +8,7 @@ package fastpath
 import (
 	"bytes"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -29,13 +30,17 @@ const (
 	// severalCallers is more than are likely to hide their batches together.
 	severalCallers = 5
 
+	// A member straggles while a quarter of its last few dozen votes have come lateVote after a quorum's.
+	lateVote    = 150 * time.Millisecond
+	recentVotes = 32
+
 	// A member that has missed absentRounds of this one's is passed over as a carrier.
 	absentRounds = 12
 
 	// A batch costs the log and every ledger a seal, however small it is. An honest wallet makes under 100 a second.
 	batchRate  = 200
 	batchBurst = 1024
-	// No payment waits for a member's own seal, and signatures cost half as much when many are checked together. So it checks only checkRate times a second.
+	// No payment waits for a member's own seal, unless that is a carrier, and signatures cost half as much when many are checked together. So it checks only checkRate times a second.
 	checkRate = 40
 	// rootsKept bounds one member's votes that are ahead of their batches.
 	rootsKept = 1 << 13
@@ -52,9 +57,10 @@ type Path[B any] struct {
 	heard     []flow.Recent[protocol.Hash, *ballot.Ballot] // By member, and then by root.
 	down      uint64                                       // The set of members whose links have ended since they last voted.
 	open      map[protocol.Hash]*Batch[B]
-	rounds    int                       // In which this member has voted.
-	voted     [protocol.MaxNotaries]int // What that was when each member was last heard to.
-	touched   []*Batch[B]               // Those that have all their votes, as yet unchecked.
+	rounds    int                           // In which this member has voted.
+	voted     [protocol.MaxNotaries]int     // What that was when each member was last heard to.
+	late      [protocol.MaxNotaries]float64 // How many of each member's recent votes were.
+	touched   []*Batch[B]                   // Those that have all their votes, as yet unchecked.
 	checking  flow.Limit
 	nextCheck protocol.Instant
 	checks    []protocol.Check
@@ -82,11 +88,14 @@ type Batch[B any] struct {
 	Caller  string
 	Began   protocol.Instant // When the member observed it.
 	Quiet   bool             // No seal is made of its votes, since the ledgers are not sent them.
+	Awaited bool             // The ledgers wait for this member to have its seal.
 	Seal    []*ballot.Ballot // Of every member, once they have all voted.
 	Backing []*ballot.Ballot // Of f+1 members, for the log.
 	Carried bool             // It is on its way there.
 
 	touched bool
+	voters  uint64           // The set of members that have been heard to vote for it,
+	quorate protocol.Instant // and when they became a quorum.
 }
 
 // New returns the path of the member with a key.
@@ -144,11 +153,16 @@ func (p *Path[B]) GivenUp() []*Batch[B] {
 func (p *Path[B]) Lost(member int) { p.down |= 1 << member }
 
 // Vote signs once for up to MaxRoots batches.
-func (p *Path[B]) Vote(epoch protocol.Hash, batches []*Batch[B]) *protocol.Votes {
+func (p *Path[B]) Vote(now protocol.Instant, epoch protocol.Hash, batches []*Batch[B]) *protocol.Votes {
 	m := &protocol.Votes{Committee: p.id, Fast: true, Epoch: epoch, Member: p.me}
 	for _, b := range batches {
 		m.Roots = append(m.Roots, b.Root)
 		p.open[b.Root] = b
+		for member := range p.heard {
+			if p.heard[member].Get(b.Root) != nil {
+				p.count(now, b, member)
+			}
+		}
 		wait := life
 		if !b.Quiet {
 			wait = max(MostWait, p.caller(b.Caller).timeout.Value())
@@ -156,28 +170,51 @@ func (p *Path[B]) Vote(epoch protocol.Hash, batches []*Batch[B]) *protocol.Votes
 		p.timers.Add(b.Began.Add(wait), b)
 	}
 	p.rounds++
-	p.file(m, ballot.Sign(m, p.key, p.verified))
+	p.file(now, m, ballot.Sign(m, p.key, p.verified))
 	return m
 }
 
 // Hear takes another member's votes.
-func (p *Path[B]) Hear(member int, m *protocol.Votes) {
+func (p *Path[B]) Hear(now protocol.Instant, member int, m *protocol.Votes) {
 	if m.Fast && m.Valid() && m.Member == member {
 		p.down &^= 1 << member
-		p.file(m, ballot.New(m))
+		p.file(now, m, ballot.New(m))
 	}
 }
 
-func (p *Path[B]) file(m *protocol.Votes, cast *ballot.Ballot) {
-	var buffer [protocol.MaxNotaries]*ballot.Ballot
+func (p *Path[B]) file(now protocol.Instant, m *protocol.Votes, cast *ballot.Ballot) {
 	p.voted[m.Member] = p.rounds
 	for _, root := range m.Roots {
 		p.heard[m.Member].Put(root, cast)
-		if b := p.open[root]; b != nil && !b.touched && !b.Quiet && p.ballots(b, buffer[:0]) != nil {
-			b.touched, p.touched = true, append(p.touched, b)
+		b := p.open[root]
+		if b == nil || b.Quiet {
+			continue
+		}
+		// Only a first vote hurries the check, or a forger could have one made for each of its own.
+		if first := p.count(now, b, m.Member); !b.touched && bits.OnesCount64(b.voters) == len(p.heard) {
+			if b.touched, p.touched = true, append(p.touched, b); first && b.Awaited {
+				p.nextCheck = 0
+			}
 		}
 	}
 }
+
+// count notes a member's vote for a batch, and reports whether that is its first.
+func (p *Path[B]) count(now protocol.Instant, b *Batch[B], member int) (first bool) {
+	if b.voters&(1<<member) != 0 {
+		return false
+	}
+	if b.voters |= 1 << member; bits.OnesCount64(b.voters) == p.committee.Quorum() {
+		b.quorate = now
+	}
+	if p.late[member] *= 1 - 1.0/recentVotes; b.quorate != 0 && now.Sub(b.quorate) > lateVote {
+		p.late[member]++
+	}
+	return true
+}
+
+// Straggling reports whether some member's votes keep coming long after the others'.
+func (p *Path[B]) Straggling() bool { return slices.Max(p.late[:len(p.heard)]) > recentVotes/4 }
 
 // Ready returns the batches that now have their seals, and the members that have sent false signatures.
 // It needs no timer but Due: its timeouts matter only when there is another batch.

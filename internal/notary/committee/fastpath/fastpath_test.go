@@ -22,12 +22,12 @@ func TestABatchIsGivenUpOnceAMemberIsKnownToFail(t *testing.T) {
 		"lost": func(p *Path[int], _ protocol.Votes) { p.Lost(1) },
 		"forged": func(p *Path[int], own protocol.Votes) {
 			for own.Member = 1; own.Member < 4; own.Member++ {
-				p.Hear(own.Member, &own)
+				p.Hear(protocol.Instant(0).Add(time.Hour), own.Member, &own)
 			}
 		},
 	} {
 		p, now := newPath()
-		own := p.Vote(protocol.Hash{}, []*Batch[int]{{Root: protocol.Hash{1}, Caller: "wallet", Began: now}})
+		own := p.Vote(now, protocol.Hash{}, []*Batch[int]{{Root: protocol.Hash{1}, Caller: "wallet", Began: now}})
 		if p.Ready(now); len(p.GivenUp()) != 0 {
 			t.Fatal("it was given up with no cause")
 		}
@@ -42,7 +42,7 @@ func TestNobodyWaitsForVotesWhileMostCallersFail(t *testing.T) {
 	p, now := newPath()
 	fail := func(first, callers int) {
 		for i := first; i < first+callers; i++ {
-			p.Vote(protocol.Hash{}, []*Batch[int]{{Root: protocol.Hash{byte(i)}, Caller: fmt.Sprint(i), Began: now}})
+			p.Vote(now, protocol.Hash{}, []*Batch[int]{{Root: protocol.Hash{byte(i)}, Caller: fmt.Sprint(i), Began: now}})
 		}
 		now = now.Add(MostWait)
 		p.Ready(now)

@@ -18,6 +18,7 @@ type Batch struct {
 	Answers     *batch.Batch
 	From        string
 	Quiet       bool // Its wallet expects no seal, so votes for it are only for the log.
+	Gather      bool // Its carrier sends them to the ledgers together.
 	Carrier     int
 	Submissions []Submission
 	Payments    []*Payment // By line, once all are checked. One that found no room, or was long decided, is nil.
@@ -34,6 +35,22 @@ func (b *Batch) Votable() bool {
 	unobserved := func(p *Payment) bool { return p == nil || p.stage == Waiting }
 	undecided := func(p *Payment) bool { return !p.verdict.Known() }
 	return b.fast && !slices.ContainsFunc(b.Payments, unobserved) && slices.ContainsFunc(b.Payments, undecided)
+}
+
+// Notify implements deliver.Errand.
+func (b *Batch) Notify(ns *deliver.Notices, leaves bool, wanted func(ledger string) bool) {
+	var ledgers []string
+	for i := range b.Submissions {
+		ledgers = slices.DeleteFunc(append(ledgers[:0], b.Submissions[i].Ledgers...), func(l string) bool { return !wanted(l) })
+		if len(ledgers) > 0 {
+			ns.Add(b.Sheet.At(i), ledgers, leaves)
+		}
+	}
+}
+
+// Decided implements deliver.Errand.
+func (b *Batch) Decided() bool {
+	return !slices.ContainsFunc(b.Payments, func(p *Payment) bool { return !p.verdict.Known() })
 }
 
 // Promise notes on the disk which observations a vote for a batch will rest on.

@@ -104,7 +104,7 @@ func (q *inquiry) add(sub *Submission) {
 // Nor can it unless the caller has been admitted to the fast path.
 func (o *Observer) Submit(now Time, from string, m *protocol.Submit, fast bool) {
 	b := &Batch{
-		From: from, Carrier: m.Carrier, Quiet: !m.Fast, Submissions: make([]Submission, 0, len(m.Responses)),
+		From: from, Carrier: m.Carrier, Quiet: !m.Fast, Gather: m.Fast && m.Gather, Submissions: make([]Submission, 0, len(m.Responses)),
 		sources: []Source{{from, Answers}}, at: o.member.Unread.arrival(m, now.Wall), queued: now.Wall,
 	}
 	answers, uniform := batch.Of(m)

@@ -27,8 +27,8 @@ const (
 	// Repeats would keep them so. Those that can wait go at this rate.
 	repeatRate, repeatBurst = 16, 128
 
-	// Members take turns of carrierTurn at being the carrier, since one member's share of the log would
-	// not hold every seal. All wallets name the same one, so that the seals go in few entries.
+	// Members take turns of carrierTurn at being the carrier, which shares out the work.
+	// All wallets name the same one, so that a ledger gets a beat's seals together.
 	carrierTurn = 250 * time.Millisecond
 )
 
@@ -109,6 +109,7 @@ func (d *Desk) send(now protocol.Instant, answers []protocol.Response, fast bool
 	committee := d.Committee(answers[0].Terms.Committee)
 	m := Sign(now, key, committee, answers)
 	m.Fast = fast && d.market.Whole(committee)
+	m.Gather = m.Fast && d.batches.beat.Every > 0 // A beat says that packets matter more than one message's delay.
 	for i := range committee.Members {
 		if member := d.config.Network.Identified(committee.Members[i].Identity); member != nil {
 			d.out.Send(member.Name, m)
