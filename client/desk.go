@@ -24,6 +24,7 @@ type Price struct {
 	From    string    `json:"from"`
 	To      string    `json:"to"`
 	Rate    []uint64  `json:"rate"`
+	Price   string    `json:"price,omitempty"`   // In whole units, as in "0.88 KES per JPY". A feed has this or Rate, and an answer both.
 	Fee     *int64    `json:"fee,omitempty"`     // The pair's own if it is left out.
 	Largest int64     `json:"largest,omitempty"` // The most that one payment may be on To. It can only lower the pair's own.
 	Expires time.Time `json:"expires,omitzero"`  // In an answer, if the price was fed.
@@ -50,11 +51,13 @@ type Transfer struct {
 	Key    string `json:"key"` // Money moves once for a key on one ledger.
 	To     string `json:"to"`
 	Amount int64  `json:"amount"`
+	// Reference is shown to both sides, in statements and in trades.
+	Reference string `json:"reference,omitempty"`
 }
 
 // Transfer returns nil once the money has moved. After any error but a refusal, repeat it with the same key.
 func (d *Desk) Transfer(ctx context.Context, t Transfer) error {
-	if err := checkText(t.Key, ""); err != nil {
+	if err := checkText(t.Key, t.Reference); err != nil {
 		return err
 	}
 	return d.c.tell(ctx, "POST", "/transfers", t)

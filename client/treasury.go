@@ -41,6 +41,7 @@ func (d *Desk) Positions(ctx context.Context) ([]Position, error) {
 }
 
 // A Payout is an ordinary payment of a connector's own money. The amounts are as in an Order.
+// With neither MaxCost nor MinAmount, it may be a hundredth worse than its quote.
 type Payout struct {
 	Key       string `json:"key"`  // The connector pays at most once for a key from one ledger.
 	From      string `json:"from"` // A ledger on which it has a treasury account.

@@ -228,6 +228,8 @@ type Info struct {
 	Ledgers []Ledger `json:"ledgers"`
 	// Restored says that its ledger has at some time been restored from a backup, and so may have forgotten keys.
 	Restored bool `json:"restored,omitempty"`
+	// Scopes are those of the caller's token, if that is a named one.
+	Scopes []Scope `json:"scopes,omitempty"`
 }
 
 // A Ledger says how to display a ledger's amounts.

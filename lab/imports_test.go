@@ -40,7 +40,7 @@ var rules = []rule{
 			"internal/connector/", "internal/link/delay", "internal/flow", "internal/ledger/", "internal/ledger/client/ledgerclient",
 			"internal/notary/", "internal/wallet/",
 		},
-		except:    []string{"internal/ledger/native/store", "internal/notary/store", "internal/connector/api", "internal/wallet/api", "internal/wallet/api/http1", "internal/wallet/openpayments/"},
+		except:    []string{"internal/ledger/native/store", "internal/notary/store", "internal/connector/api", "internal/connector/treasury", "internal/wallet/api", "internal/wallet/api/http1", "internal/wallet/openpayments/"},
 		forbidden: []string{"os/", "net/", "runtime/", "syscall", "github.com/cockroachdb/pebble/v2"},
 	},
 	{

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/treasury"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -39,6 +40,8 @@ type server struct {
 	life    atomic.Pointer[life]
 	diskLow atomic.Bool
 
+	treasury *treasury.Keeper // It has nothing to keep unless the node is a connector.
+
 	reloading    sync.Mutex
 	reloadFailed atomic.Pointer[string] // Why the latest reload changed nothing. Nil if it worked.
 }
@@ -61,6 +64,7 @@ func Serve(ctx context.Context, load func() (*config.Node, error), run runner) e
 	defer stop()
 	s := &server{ctx: ctx, stop: ask, started: time.Now()}
 	context.AfterFunc(asked, func() { s.handOver(); s.quiesce(); stop() })
+	s.treasury = &treasury.Keeper{Config: s.config.Load, Active: s.isActiveConnector}
 	s.adopt(c)
 	slog.Info("starting", "node", c.Machine(), "version", Version(), "pid", os.Getpid(), "listen", c.Listen)
 	for _, warning := range c.Warnings() {
@@ -83,6 +87,9 @@ func Serve(ctx context.Context, load func() (*config.Node, error), run runner) e
 			go s.reloadAt(hangups)
 			go s.watchStandby()
 			go s.watchShortages()
+			if c.Connector != nil {
+				go s.treasury.Run(ctx)
+			}
 		}
 	}
 	if run = s.renewing(run); c.Self().Role == config.Wallet {

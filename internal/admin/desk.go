@@ -8,7 +8,9 @@ import (
 	"strings"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/admin/jsonapi"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector"
 	"example.com/relay/internal/connector/api"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -16,8 +18,13 @@ import (
 
 // desk lets the admin token only read. Monitoring has that one, and must not be able to move money.
 func (s *server) desk() http.HandlerFunc {
-	handler := api.Handler(s.connectorsTurn)
+	handler := api.Handler(api.Node{Turn: s.connectorsTurn, Treasury: s.treasury, Reload: s.reload})
 	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && r.URL.Path == "/v1/openapi.yaml" {
+			w.Header().Set("Content-Type", "application/yaml")
+			_, _ = w.Write(api.OpenAPI) // It fails only if the caller has gone.
+			return
+		}
 		header := r.Header.Get("Authorization")
 		scheme, given, _ := strings.Cut(header, " ")
 		token, err := s.config.Load().DeskToken()
@@ -27,7 +34,7 @@ func (s *server) desk() http.HandlerFunc {
 			return
 		}
 		w.Header().Set("WWW-Authenticate", "Bearer")
-		api.Refuse(w, &client.Error{
+		jsonapi.Refuse(w, &client.Error{
 			Code: string(protocol.NotAuthorized), Message: "send the header Authorization: Bearer TOKEN, with the token in the connector's desk_token_file",
 		})
 	}
@@ -39,4 +46,12 @@ func (s *server) connectorsTurn(ctx context.Context, f func(protocol.Instant, no
 	}
 	refused, err := inspect(ctx, s, f)
 	return cmp.Or(err, refused)
+}
+
+func (s *server) isActiveConnector(ctx context.Context) bool {
+	active, _ := inspect(ctx, s, func(_ protocol.Instant, core node.Core) bool {
+		_, active := core.(*connector.Connector)
+		return active
+	})
+	return active
 }

@@ -142,6 +142,12 @@ func (m *sheet) connector(s *connector.Status) {
 		m.gauge("connector_money", money, float64(a.Locked), "ledger", a.Ledger, "state", "locked")
 		m.gauge("connector_payments", "Outgoing escrows held.", float64(a.Payments), "ledger", a.Ledger)
 	}
+	for _, p := range s.Cover {
+		m.gauge("connector_hourly_drain", "What payments have lately taken out of an account in an hour, less what they brought in.", float64(p.Hourly), "ledger", p.Ledger)
+		if p.Hours != nil {
+			m.gauge("connector_hours_left", "How long a draining account will last.", *p.Hours, "ledger", p.Ledger)
+		}
+	}
 	for _, e := range s.Earnings {
 		m.counter("connector_forwards", "Payments forwarded.", e.Executed, "from", e.From, "to", e.To, "outcome", "executed")
 		m.counter("connector_forwards", "Payments forwarded.", e.Refunded, "from", e.From, "to", e.To, "outcome", "refunded")

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/node/shortage"
 	"example.com/relay/internal/storage/space"
@@ -31,6 +32,9 @@ func (s *server) shortages(now protocol.Instant, core node.Core) (all shortage.L
 	}
 	if beside := s.shell.Load().Shortages; beside != nil {
 		all = append(all, beside()...)
+	}
+	if _, active := core.(*connector.Connector); active {
+		all = append(all, s.treasury.Shortages()...)
 	}
 	all.Add(shortage.Disk, "", s.diskLow.Load(), false, "give the data folder more space, or move its archive away")
 	slices.SortFunc(all, func(a, b shortage.Shortage) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Of, b.Of)) })

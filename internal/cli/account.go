@@ -11,8 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/protocol"
 )
 
 func balanceCommand() *cobra.Command {
@@ -37,30 +35,31 @@ func historyCommand() *cobra.Command {
 	var s session
 	var limit uint
 	var ids bool
+	var flags filterFlags
 	cmd := &cobra.Command{Use: "history ACCOUNT", Short: "List an account's payments, newest first", Args: cobra.ExactArgs(1)}
 	cmd.Flags().UintVar(&limit, "limit", 20, "the most payments to list; 0 for all")
 	cmd.Flags().BoolVar(&ids, "ids", false, "show each payment's id, by which it can be returned, in place of its key")
+	flags.addTo(cmd)
 	return s.account(cmd, func(wallet *client.Client, args []string) error {
 		underWay, err := wallet.UnderWay(s.ctx, args[0]) // First, so that one which ends meanwhile is not missed.
 		if err != nil {
 			return err
 		}
-		payments, limit := []client.Payment{}, cmp.Or(limit, math.MaxUint)
-		for before, more := uint64(0), true; more && uint(len(payments)) < limit; {
-			page, err := wallet.History(s.ctx, args[0], before)
-			if customer.RefusalOf(err) == protocol.Archived && len(payments) > 0 {
-				cmd.PrintErrln("Any older payments are in a part of the ledger's archive that is out of reach (archived).")
-				break
-			} else if err != nil {
-				return err
-			}
-			for _, e := range page.Events {
-				payments = append(payments, e.Payment)
-			}
-			before, more = page.Before, page.Before != 0
+		filter, err := flags.filter(s.money, args[0])
+		if err != nil {
+			return err
 		}
-		payments = append(stillPending(underWay.Payments, payments), payments...)
-		payments = payments[:min(limit, uint(len(payments)))]
+		payments, err := gather(cmd, limit, func(before uint64) (client.History, error) { return wallet.Search(s.ctx, args[0], filter, before) })
+		if err != nil {
+			return err
+		}
+		if filter == (client.Filter{}) {
+			payments = append(stillPending(underWay.Payments, payments), payments...)
+			payments = payments[:min(cmp.Or(limit, math.MaxUint), uint(len(payments)))]
+		} else if len(payments) == 0 && !s.json {
+			s.say("No payment of %s that has ended is like that.", args[0])
+			return nil
+		}
 		return s.answer(payments, func() { s.printHistory(args[0], payments, ids) })
 	})
 }
@@ -110,15 +109,21 @@ func (s *session) printHistory(account string, payments []client.Payment, ids bo
 func statementCommand() *cobra.Command {
 	var s session
 	var from, until time.Time
+	var bare bool
 	cmd := &cobra.Command{Use: "statement ACCOUNT", Short: "Print an account's payments as CSV, oldest first", Args: cobra.ExactArgs(1)}
 	layouts := []string{time.DateOnly, time.RFC3339}
 	cmd.Flags().TimeVar(&from, "from", time.Time{}, layouts, "start with this `day` in UTC, such as 2027-01-01, or at a time that the history shows")
 	cmd.Flags().TimeVar(&until, "until", time.Time{}, layouts, "stop before this `day` or time")
+	cmd.Flags().BoolVar(&bare, "no-balances", false, "leave out the balances and the marks on returned payments, which are worked back from the present")
 	s.account(cmd, func(wallet *client.Client, args []string) error {
-		return s.showCSV(func(to io.Writer) error { return wallet.Statement(s.ctx, args[0], from, until, to) })
+		write := wallet.FullStatement
+		if bare {
+			write = wallet.Statement
+		}
+		return s.showCSV(func(to io.Writer) error { return write(s.ctx, args[0], from, until, to) })
 	})
 	printsCSV(cmd)
-	return cmd
+	return s.unhurried(cmd)
 }
 
 // showCSV prints what write writes. For a terminal it first makes every cell printable.

@@ -68,7 +68,7 @@ func demoCommand() *cobra.Command {
 			d.suggest(
 				[]string{"pay", "europe:3", "kenya:4", "12.50", "KES", "--memo", "tea", "--receipt", receipt},
 				[]string{"verify", receipt}, []string{"balance", "kenya:4"}, []string{"history", demoSender}, []string{"status"})
-			err = d.serveConsole(everyCredential(d.Network), &d)
+			err = d.serveConsole(d.Network, &d)
 		}
 		return d.stay(d.Network, err)
 	})

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,8 +19,8 @@ import (
 )
 
 func deskCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "desk", Short: "Set a running connector's prices, take money out, and read its trades", GroupID: GroupFirms}
-	cmd.AddCommand(deskPricesCommand(), deskFeedCommand(), deskTransferCommand(), deskTradesCommand(), deskProfitCommand())
+	cmd := &cobra.Command{Use: "desk", Short: "Set a running connector's prices, move its money, and read its trades", GroupID: GroupFirms}
+	cmd.AddCommand(deskPricesCommand(), deskFeedCommand(), deskTreasuryCommand(), deskPayCommand(), deskPaymentsCommand(), deskTransferCommand(), deskWalletsCommand(), deskTradesCommand(), deskProfitCommand())
 	return cmd
 }
 
@@ -54,7 +55,7 @@ func (s *session) printPrices(prices []client.Price, err error) error {
 	return s.answer(prices, func() {
 		var rows [][]string
 		for _, p := range prices {
-			row := []string{p.From + " → " + p.To, fmt.Sprintf("%d/%d", p.Rate[0], p.Rate[1]), s.money.format(p.From, *p.Fee), "", ""}
+			row := []string{p.From + " → " + p.To, fmt.Sprintf("%d/%d", p.Rate[0], p.Rate[1]), s.money.format(p.From, *p.Fee), "", "", p.Price}
 			if p.Largest != 0 {
 				row[3] = s.money.format(p.To, p.Largest)
 			}
@@ -67,7 +68,7 @@ func (s *session) printPrices(prices []client.Price, err error) error {
 			s.say("No pair is offered.")
 			return
 		}
-		s.table("lrrrr", []string{"pair", "rate", "fee", "largest", "expires in"}, rows)
+		s.table("lrrrrl", []string{"pair", "rate", "fee", "largest", "expires in", "price"}, rows)
 	})
 }
 
@@ -78,18 +79,18 @@ func deskFeedCommand() *cobra.Command {
 	var stands time.Duration
 	var fee, largest string
 	cmd := &cobra.Command{
-		Use: "feed CONFIG|CONNECTOR FROM TO RATE", Short: "Set the price of a pair that has fed = true, for a time", Args: cobra.ExactArgs(4),
-		Example: "  relay desk feed savanna/node.toml kenya japan 879/10 --for 5m",
+		Use: "feed CONFIG|CONNECTOR FROM TO RATE", Short: "Set the price of a pair that has fed = true, for a time", Args: cobra.MinimumNArgs(4),
+		Example: "  relay desk feed savanna/node.toml kenya japan 0.879 KES per JPY --for 5m\n  relay desk feed savanna/node.toml kenya japan 879/10 --for 5m",
 	}
 	cmd.Flags().DurationVar(&stands, "for", time.Minute, "how long the price stands")
 	cmd.Flags().StringVar(&fee, "fee", "", "the fee, as an `amount` on FROM (default: the pair's own)")
 	cmd.Flags().StringVar(&largest, "largest", "", "the largest payment, as an `amount` on TO (default: the pair's own)")
 	return s.atDesk(cmd, func(desk *client.Desk, args []string) (err error) {
-		if !fractionSyntax.MatchString(args[2]) {
-			return refusal(protocol.Malformed, "%q is not a rate: 3/2 asks 3 of the smallest unit on %s for every 2 on %s", args[2], args[0], args[1])
+		p := client.Price{From: args[0], To: args[1], Price: strings.Join(args[2:], " ")}
+		if fractionSyntax.MatchString(p.Price) {
+			rate, _ := new(big.Rat).SetString(p.Price)
+			p.Rate, p.Price = []uint64{rate.Num().Uint64(), rate.Denom().Uint64()}, ""
 		}
-		rate, _ := new(big.Rat).SetString(args[2])
-		p := client.Price{From: args[0], To: args[1], Rate: []uint64{rate.Num().Uint64(), rate.Denom().Uint64()}}
 		if fee != "" {
 			p.Fee = new(int64)
 		}
@@ -114,6 +115,7 @@ func deskTransferCommand() *cobra.Command {
 		Example: "  relay desk transfer savanna/node.toml japan:ada 1,000 --key profit-2030-01-31",
 	}
 	cmd.Flags().StringVar(&t.Key, "key", "", "a name for the transfer: repeating it never moves money twice (default: a new one)")
+	cmd.Flags().StringVar(&t.Reference, "reference", "", "a `text` that both sides see")
 	return s.atDesk(cmd, func(desk *client.Desk, args []string) (err error) {
 		t.Key, t.To = cmp.Or(t.Key, client.NewKey()), args[0]
 		if t.Amount, err = s.money.parse(t.To, args[1:]...); err != nil {

@@ -36,6 +36,8 @@ var forms = []string{
 	"receipt A:1 k", "suspended A", "confirm A freezes", "accounts list A", "accounts open A:1", "accounts rename A:1", "accounts freeze A:1",
 	"accounts unfreeze A:1", "accounts close A:1", "accounts reopen A:1", "deposit A:1 5 --key k", "withdraw A:1 5 --key k",
 	"fees list A", "fees set A --fixed 5", "tokens issue A till --scopes read", "tokens list A", "tokens revoke A till", "parties A:1 ID", "export A", "audit-log A",
+	"find A:1 ID", "counterparties connectors A", "counterparties transit A", "travel-rule identify A:1 amina.json", "travel-rule show A:1", "travel-rule require A", "travel-rule export A",
+	"desk treasury K", "desk payments K A", "desk wallets K", "desk pay K A B:K 5 --key k", "desk pay K A B:K --send 5 --key k",
 	"liquidity K", "liquidity DESK", "desk prices K", "desk prices DESK", "desk feed K A B 3/2", "desk transfer K A:1 5 --key k", "desk trades K", "desk profit K", "desk profit K --csv",
 	"keygen operator Z/operator --asset KES", "keygen ledger A/9 --address 127.0.0.1:9000 NET", "keygen notary Z --address 127.0.0.1:9000",
 	"keygen connector Z --address 127.0.0.1:9000 --trust N --f 0 NET", "keygen standby K/standby --address 127.0.0.1:9000 --replace NET",
@@ -47,7 +49,7 @@ var forms = []string{
 }
 
 // elsewhere has the commands that need real nodes or their data. Some other test must give each of their flags.
-var elsewhere = regexp.MustCompile(`^(demo|up|console|verify|open|issue|redeem|transfer|bank|archive|ledger|notary|connector|wallet|completion|admin (drained|stop|wind-up))\b`)
+var elsewhere = regexp.MustCompile(`^(demo|up|console|verify|open|issue|redeem|transfer|book|bank|archive|ledger|notary|connector|wallet|completion|admin (drained|stop|wind-up))\b`)
 
 // harmless has the flags that may leave a form's outcome as it is, with the reason.
 var harmless = map[string]string{
@@ -163,6 +165,7 @@ func newBench(t *testing.T) *bench {
 	b.url = server.URL
 	b.check(os.WriteFile("network.json", []byte(benchNetwork), 0o600))
 	b.check(os.WriteFile("wages.csv", []byte("receiver,amount\nA:2,5\n"), 0o600))
+	b.check(os.WriteFile("amina.json", []byte(`{"originator": {"name": "Amina"}}`), 0o600))
 	b.must("init network.json")
 	b.check(os.WriteFile("entry.json", []byte(b.must("keygen notary M --address 127.0.0.1:9000")), 0o600))
 	settings, err := config.ReadSettings("relay-net/nodes/K/node.toml")
@@ -259,13 +262,17 @@ func (b *bench) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}; {
 	case is(`/info$`):
 		fmt.Fprint(w, `{"ledger": "A", "ready": true, "ledgers": [{"id": "A", "asset": "KES", "scale": 2}]}`)
+	case is(`GET /v1/payments/0+`):
+		fmt.Fprint(w, "["+payment+"]")
+	case is(`GET /v1/treasury$`):
+		fmt.Fprint(w, `[]`)
 	case is(`/payments/[^/]+$|payments/k/parties|0/parties$`) && !ordered:
 		http.Error(w, `{"code": "not_found"}`, http.StatusNotFound)
 	case is(`/events`):
 		fmt.Fprintf(w, "data: {\"payment\": %s}\n\n", strings.Replace(payment, "paid", b.offerEnds, 1))
 	case is(`/offers\?`):
 		fmt.Fprint(w, "["+payment+"]")
-	case is(`/history`):
+	case is(`/history|/treasury/A/payments`):
 		fmt.Fprintf(w, `{"events": [{"payment": %s}, {"payment": %[1]s}]}`, payment)
 	case is(`/audit`):
 		fmt.Fprint(w, `{"entries": [{"time": "2020-01-02T23:30:00Z"}, {}]}`)

@@ -2,22 +2,15 @@ package cli
 
 import (
 	"cmp"
-	"context"
-	"math/rand/v2"
 	"net"
-	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/client/ledgerclient"
-	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
-	"example.com/relay/internal/node"
-	"example.com/relay/internal/storage/files"
+	operating "example.com/relay/internal/operator"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -25,7 +18,7 @@ import (
 // An operator speaks to a ledger directly, with a member's own key.
 type operator struct {
 	session
-	configFile, key string
+	configFile, key, reference string
 
 	config *config.Node
 	ledger *config.Ledger
@@ -157,6 +150,7 @@ func transferCommand() *cobra.Command {
 
 func (o *operator) mover(cmd *cobra.Command, run func(string, []string) error) *cobra.Command {
 	cmd.Flags().StringVar(&o.key, "key", "", "a name for the transfer: repeating it never moves money twice (default: a new one)")
+	cmd.Flags().StringVar(&o.reference, "reference", "", "a `text` that both sides see, such as a bank transfer's number")
 	return o.command(cmd, run)
 }
 
@@ -168,9 +162,12 @@ func (o *operator) move(verb, from, to string, words []string) error {
 	if from == to {
 		return refusal(protocol.Malformed, "the money would go from %s:%s to that same account, so nothing was moved", o.ledger.ID, from)
 	}
+	if len(o.reference) > protocol.MaxMemo {
+		return refusal(protocol.Malformed, "the reference must be at most %d bytes", protocol.MaxMemo)
+	}
 	o.key = cmp.Or(o.key, client.NewKey())
 	slot := protocol.SlotOf(from, o.key)
-	if err := o.do(&protocol.Transfer{Slot: slot, Payee: to, Amount: protocol.Amount(amount)}); err != nil {
+	if err := o.do(&protocol.Transfer{Slot: slot, Payee: to, Amount: protocol.Amount(amount), Note: protocol.ReferenceNote(o.reference)}); err != nil {
 		return err
 	}
 	result := map[string]any{"ledger": o.ledger.ID, "from": from, "to": to, "amount": amount, "key": o.key}
@@ -188,17 +185,15 @@ func (o *operator) move(verb, from, to string, words []string) error {
 
 // exchange sends one request to the ledger's leader, and waits for its reply.
 func (o *operator) exchange(command wire.Value) (*protocol.Reply, error) {
-	turn, err := o.awaitTurn()
+	line := operating.NewLine(o.config, o.ledger)
+	release, err := line.Hold(o.ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer turn.Close()
-	reply, err := o.attempt(command)
-	for pause := firstPause; reply == nil && err == nil && node.Sleep(o.ctx, pause+rand.N(pause)); pause *= 2 {
-		reply, err = o.attempt(command)
-	}
+	defer release()
+	reply, _, err := line.Ask(o.ctx, command)
 	switch {
-	case err != nil:
+	case err != nil && err != operating.ErrSilent:
 		return nil, err
 	case reply == nil && o.key != "":
 		return nil, &unknownOutcome{refusal(protocol.Unavailable,
@@ -222,69 +217,4 @@ func (o *operator) do(command wire.Value) error {
 		return refusal(reply.Refusal, "%s refused %s, and changed nothing", o.ledger.ID, o.config.Name)
 	}
 	return nil
-}
-
-// firstPause is how long a command keeps silent after it is first cut off, at least.
-const firstPause = 250 * time.Millisecond
-
-// attempt gives no reply if time runs out, or if most of the replicas cut it off. They do that when
-// another machine dials with the same key, and to dial again at once would cut off that one in turn.
-func (o *operator) attempt(command wire.Value) (reply *protocol.Reply, err error) {
-	ctx, stop := context.WithCancel(o.ctx)
-	defer stop()
-	e, world := &errand{answered: map[string]bool{}, cut: map[string]bool{}, giveWay: stop}, node.Real()
-	e.Client, e.majority = ledgerclient.New(o.ledger, &e.out), len(o.ledger.Replicas)/2+1
-	e.Do(world.Now(), command, func(r *protocol.Reply) { reply = r; stop() })
-	shell := node.NewShell(o.config, world)
-	e.otherRelease = shell.OtherRelease
-	if err = shell.Run(ctx, e); err == nil && reply == nil && e.shutOut() {
-		err = refusal(protocol.Unsupported, "%v: use the program that runs %s", link.OtherReleaseError(shell.OtherRelease()), o.ledger.ID)
-	}
-	return reply, err
-}
-
-// awaitTurn waits until no other command on this machine is using the key. The turn lasts until the file is closed.
-func (o *operator) awaitTurn() (*os.File, error) {
-	key, err := files.AwaitKey(o.ctx, o.config.Resolve(o.config.KeyFile))
-	if err != nil && o.ctx.Err() != nil {
-		return nil, refusal(protocol.Busy, "another command is still using the key of %s, so this one was not sent", o.config.Name)
-	}
-	return key, err
-}
-
-// An errand is a core that is nothing but a ledger's client.
-type errand struct {
-	*ledgerclient.Client
-	out           node.Outbox
-	answered, cut map[string]bool // The replicas that have answered, and those of them whose links have ended since.
-	majority      int
-	giveWay       func()
-	otherRelease  func() []string
-}
-
-// shutOut reports whether no replica can have had the request, since every one runs another release.
-func (e *errand) shutOut() bool {
-	return len(e.answered) == 0 && len(e.otherRelease()) >= len(e.Ledger.Replicas)
-}
-
-func (e *errand) Step(now protocol.Instant, from string, input any) {
-	switch m := input.(type) {
-	case node.Reload:
-		e.Relist(m.Config.Network.Ledger(e.Ledger.ID))
-	case *protocol.Leading:
-		e.answered[from] = true
-	case node.Down:
-		if e.answered[from] {
-			e.cut[from] = true
-		}
-	}
-	if len(e.cut) >= e.majority || e.shutOut() {
-		e.giveWay()
-	}
-	e.Client.Step(now, from, input)
-}
-
-func (e *errand) Ready(now protocol.Instant) node.Effects {
-	e.Client.Ready(now)
-	return e.out.Take()
 }

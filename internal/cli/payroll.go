@@ -21,14 +21,16 @@ import (
 
 // payrollFlags are what pay asks when it pays from a file.
 type payrollFlags struct {
-	file, results, currency, total string
-	dry, retry                     bool
+	file, results, currency, total, names string
+	dry, retry                            bool
 }
 
 func (f *payrollFlags) addTo(cmd *cobra.Command, key *string) {
 	cmd.Flags().StringVar(&f.file, "file", "", "pay each row of this CSV `file`, which has the columns receiver, amount and perhaps memo")
 	cmd.Flags().StringVar(&f.currency, "currency", "", "with --file: refuse a row whose receiver gets none of these `codes`, as in KES or KES,JPY")
 	cmd.Flags().StringVar(&f.total, "total", "", "with --file: confirm the `sums` that the receivers get, as in '1250.50 KES + 18000 JPY'; a script needs it if the file has text that is not understood")
+	cmd.Flags().StringVar(&f.names, "check-names", "", "with --file: pay nobody unless each receiver has the name in this `column`")
+	cmd.Flag("check-names").NoOptDefVal = "name"
 	cmd.Flags().BoolVar(&f.dry, "dry-run", false, "with --file: check and price every row, and send nothing")
 	cmd.Flags().BoolVar(&f.retry, "retry-failed", false, "with --file: send again the rows that failed in an earlier run")
 	cmd.Flags().StringVar(&f.results, "results", "", "with --file: write each row's outcome to this `file` (default: beside it, as NAME.results.csv)")
@@ -39,7 +41,7 @@ func (f *payrollFlags) addTo(cmd *cobra.Command, key *string) {
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		switch {
 		case f.file == "" && *f != payrollFlags{}:
-			return errors.New("--currency, --total, --dry-run, --retry-failed and --results go with --file: to price one payment, use \"relay quote\"")
+			return errors.New("--currency, --total, --check-names, --dry-run, --retry-failed and --results go with --file: to price one payment, use \"relay quote\"")
 		case f.file == "":
 			return forOne(cmd, args)
 		case len(args) != 1:
@@ -59,6 +61,7 @@ func (s *session) payFile(ctx context.Context, wallet *client.Client, sender, na
 		return err
 	}
 	reader := payroll.Reader{Sender: sender, Ledgers: s.money, Amount: func(ledger, text string) (int64, error) { return s.money.parse(ledger, text) }}
+	reader.Names = f.names
 	reader.Assets = strings.Fields(strings.ReplaceAll(f.currency, ",", " "))
 	sheet, err := reader.Read(f.file)
 	if err != nil {

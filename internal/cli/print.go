@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"fmt"
@@ -103,18 +104,26 @@ func (s *session) table(align string, header []string, rows [][]string) {
 
 func (s *session) printPayment(p client.Payment) error {
 	return s.answer(p, func() {
-		s.printHops(p.Sender, p.Hops)
+		var ordered time.Time
+		if s.printTimeline(p); p.Timeline != nil {
+			ordered = p.Timeline.Ordered
+		}
+		s.printHopsSince(ordered, p.Sender, p.Hops)
 		s.printOutcome(p)
 	})
 }
 
 // printHops shows a route, and what each ledger says has become of its hop.
-// Times count from the first lock, each by its own ledger's clock.
 func (s *session) printHops(sender string, hops []client.Hop) {
+	s.printHopsSince(time.Time{}, sender, hops)
+}
+
+// printHopsSince counts times from the order, or if that is zero from the first lock. Each is by its own ledger's clock.
+func (s *session) printHopsSince(ordered time.Time, sender string, hops []client.Hop) {
 	var rows [][]string
 	payer := sender
 	for i, hop := range hops {
-		since := func(t time.Time) string { return "+" + brief(t.Sub(hops[0].PreparedAt)) }
+		since := func(t time.Time) string { return "+" + brief(t.Sub(cmp.Or(ordered, hops[0].PreparedAt))) }
 		payee := hop.Payee
 		if i == len(hops)-1 && !strings.Contains(payee, ":") {
 			payee = hop.Ledger + ":" + payee

@@ -16,12 +16,13 @@ import (
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/protocol"
 )
 
 func statusCommand() *cobra.Command {
 	var s session
 	cmd := &cobra.Command{
-		Use: "status [SENDER KEY]", Short: "Show the network, or with --wallet that wallet, or a payment and each of its hops",
+		Use: "status [SENDER KEY|ID]", Short: "Show the network, or with --wallet that wallet, or a payment and each of its hops",
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) != 0 && len(args) != 2 {
 				return errors.New("a payment is named by its sender and its key")
@@ -40,7 +41,9 @@ func statusCommand() *cobra.Command {
 			return err
 		}
 		p, err := wallet.Trace(s.ctx, args[0], args[1])
-		if err != nil {
+		if refused(err, protocol.NotFound) && new(protocol.PaymentID).UnmarshalText([]byte(args[1])) == nil {
+			return s.find(wallet, args[0], args[1])
+		} else if err != nil {
 			return err
 		}
 		return s.printPayment(p)

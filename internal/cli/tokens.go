@@ -27,7 +27,7 @@ func issueTokenCommand() *cobra.Command {
 		Use: "issue LEDGER|ACCOUNT NAME", Short: "Print a new token, for all accounts or for one. It is never shown again", Args: cobra.ExactArgs(2),
 		Example: "  relay tokens issue kenya till-4 --scopes cash\n  relay tokens issue kenya:amina amina-phone --scopes read,pay,receive --expires 30d",
 	}
-	cmd.Flags().StringSliceVar(&scopes, "scopes", nil, "what it may do: read, pay, receive, accounts, freeze, cash or audit")
+	cmd.Flags().StringSliceVar(&scopes, "scopes", nil, "what it may do: read, pay, receive, accounts, freeze, cash, audit or comply")
 	cmd.Flags().StringVar(&expires, "expires", "90d", "how long it lasts")
 	_ = cmd.MarkFlagRequired("scopes")
 	return s.provider(cmd, func(wallet *client.Client, args []string) error {

@@ -57,7 +57,7 @@ Its keys, logs and data stay in its folder, and the next "relay up" carries on f
 			err = s.startSome(n, only)
 		} else if err = s.startAll(n); err == nil {
 			s.suggest(examples(n.Spec)...)
-			err = s.serveConsole(everyCredential(n), nil)
+			err = s.serveConsole(n, nil)
 		}
 		return s.stay(n, err)
 	})

@@ -153,6 +153,10 @@ func (r *review) connector(c *ConnectorSettings) {
 	if c.DeskTokenFile != "" {
 		r.token("connector.desk_token_file", c.DeskTokenFile)
 	}
+	r.need(c.Cover.Duration >= 0, "connector.cover", "cover must not be negative")
+	for ledger, t := range c.Treasury { // The token may be missing or have ended, and the connector must start all the same.
+		r.need(t.TokenFile != "", "connector.treasury."+ledger, "name the file that has the account's token, as in token_file = '%s.token'", ledger)
+	}
 	for ledger, floor := range c.Floor {
 		r.need(floor >= 0, "connector.floor."+ledger, "a floor must not be negative")
 	}
@@ -166,8 +170,7 @@ func (r *review) connector(c *ConnectorSettings) {
 		twin := slices.ContainsFunc(c.Pairs[:i], func(q Pair) bool { return q.From == p.From && q.To == p.To })
 		r.need(p.From != p.To, at+"to", "a pair joins two different ledgers")
 		r.need(!twin, at+"from", "there is already a pair from %s to %s: keep one", p.From, p.To)
-		r.need(p.Rate[0] > 0 && p.Rate[1] > 0, at+"rate",
-			"write two positive integers: rate = [3, 2] asks 3 on 'from' for every 2 on 'to'")
+		r.rate(p, at)
 		r.need(p.Largest >= 0, at+"largest", "the largest payment must not be negative")
 		r.need(p.Fee >= 0, at+"fee", "the fee must not be negative")
 		r.need(0 <= p.Firm.Duration && p.Firm.Duration <= time.Hour, at+"firm", "a price can be firm for at most an hour")
@@ -183,6 +186,9 @@ func (n *Node) UnknownLedgers() map[string]string {
 	for i, p := range n.Connector.Pairs {
 		named[fmt.Sprintf("connector.pairs.%d.from", i)] = p.From
 		named[fmt.Sprintf("connector.pairs.%d.to", i)] = p.To
+	}
+	for id := range n.Connector.Treasury {
+		named["connector.treasury."+id] = id
 	}
 	if home := n.Connector.Home; home != "" {
 		named["connector.home"] = home

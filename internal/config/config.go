@@ -175,6 +175,9 @@ type ConnectorSettings struct {
 	Ceiling      map[string]protocol.Amount `toml:"ceiling,omitempty" comment:"By ledger, the balance above which it lets no payment take it."`
 
 	DeskTokenFile string `toml:"desk_token_file,omitempty" comment:"The secret by which its staff set prices and take money out. Without one, nobody can."`
+
+	Cover    Duration            `toml:"cover,omitempty" comment:"It warns once an account will not last so long. '8h' if left out."`
+	Treasury map[string]Treasury `toml:"treasury,omitempty" comment:"By ledger, its account with that ledger's provider, through which it is paid and pays as a customer does."`
 }
 
 const (
@@ -202,10 +205,12 @@ func NewConnectorSettings(downtime time.Duration) *ConnectorSettings {
 
 // A Pair is a price for one direction.
 type Pair struct {
-	From string          `toml:"from"`
-	To   string          `toml:"to"`
-	Rate [2]uint64       `toml:"rate"`
-	Fee  protocol.Amount `toml:"fee"`
+	From string    `toml:"from"`
+	To   string    `toml:"to"`
+	Rate [2]uint64 `toml:"rate"`
+	// Price is the rate as people write it, such as "0.88 KES per JPY". A file has one or the other.
+	Price string          `toml:"price,omitempty"`
+	Fee   protocol.Amount `toml:"fee"`
 	// Firm is how long a price is still honoured after it has been replaced, so that wallets can give firm quotes. It is zero by
 	// default, since it gives every sender a free option on the rate. Set it where the spread covers that. See journal/remittance.md.
 	Firm Duration `toml:"firm,omitempty"`

@@ -431,6 +431,7 @@ func (n *Node) With(r *directory.Register) *Node {
 func (n *Node) adopt(r *directory.Register) (held bool) {
 	n.Network = directoryAt(n.Name, r, n.Network)
 	n.Network.addresses = n.Addresses
+	n.resolvePrices()
 	if n.waitsFor != "" {
 		*n = *n.Waiting() // Its firm may have given its standby up.
 	}

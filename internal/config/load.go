@@ -14,6 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/directory"
 	"example.com/relay/protocol"
 )
@@ -31,6 +32,8 @@ type Node struct {
 	Remembered *directory.Register
 
 	Duty Duty
+	// Served has the wallets whose payments a connector carries, from its WalletsFile.
+	Served client.List
 
 	remembering *sync.Mutex      // Nil if it was not loaded.
 	waitsFor    string           // Its member's name, while it goes by another.
@@ -89,6 +92,9 @@ func read(path string) (n *Node, text []byte, err error) {
 	}
 	if n.Keys, n.Inherited, err = readKeys(n.Resolve(n.KeyFile)); err != nil {
 		return nil, nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "key_file"), err)
+	}
+	if err := n.readWallets(); err != nil {
+		return nil, nil, err
 	}
 	r, err := n.readNetwork()
 	if err != nil {

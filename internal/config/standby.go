@@ -153,6 +153,10 @@ func (f *File) ShareSecrets(folder string, first *Node) (err error) {
 	if f.Connector != nil && f.Connector.DeskTokenFile != "" {
 		share(&f.Connector.DeskTokenFile, first.Connector.DeskTokenFile, "desk.token")
 	}
+	if f.Connector != nil {
+		failure := f.shareTreasury(folder, first, share)
+		err = errors.Join(err, failure)
+	}
 	if f.Webhook != nil {
 		share(&f.Webhook.SecretFile, first.Webhook.SecretFile, "webhook-secret")
 	}

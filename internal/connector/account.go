@@ -149,6 +149,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	if m.Live {
 		a.balance, a.hasBalance = m.Balance, true
 		c.warn(a)
+		c.followFreeze(a, m.Frozen)
 	}
 	if m.Missed {
 		a.position.forget()

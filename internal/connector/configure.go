@@ -81,7 +81,7 @@ func (c *Connector) tellWatchers() {
 }
 
 func (c *Connector) tellPrices(wallet string) {
-	c.out.Send(wallet, c.prices.Limits(c.now))
+	c.out.Send(wallet, c.limitsFor(wallet))
 	if pledge := c.prices.Pledge(c.now); pledge != nil {
 		c.out.Send(wallet, pledge)
 	}

@@ -86,6 +86,7 @@ type Connector struct {
 
 	earnings earnings.Book
 	books    books
+	drains   drains
 	archive  archive
 }
 

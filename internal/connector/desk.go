@@ -48,7 +48,7 @@ func (c *Connector) Ask(now protocol.Instant, ledger string, request wire.Value,
 }
 
 // Transfer moves money out of one of our accounts, unless payments that we have agreed to need it.
-func (c *Connector) Transfer(now protocol.Instant, key string, to protocol.Address, amount protocol.Amount, done func(protocol.Refusal)) {
+func (c *Connector) Transfer(now protocol.Instant, key string, to protocol.Address, amount protocol.Amount, reference string, done func(protocol.Refusal)) {
 	if !c.tradesOn(to.Ledger) {
 		done(protocol.UnknownLedger)
 		return
@@ -57,13 +57,16 @@ func (c *Connector) Transfer(now protocol.Instant, key string, to protocol.Addre
 		done(protocol.Malformed)
 		return
 	}
-	a, m := c.accounts[to.Ledger], &protocol.Transfer{Slot: protocol.SlotOf(c.config.Name, key), Payee: to.Account, Amount: amount}
+	a, m := c.accounts[to.Ledger], &protocol.Transfer{Slot: protocol.SlotOf(c.config.Name, key), Payee: to.Account, Amount: amount, Note: protocol.ReferenceNote(reference)}
 	c.Ask(now, to.Ledger, m.Find(), func(r *protocol.Reply) {
 		needed := amount
-		if _, repeat := r.Body.(*protocol.Escrow); repeat {
+		first, repeat := r.Body.(*protocol.Escrow)
+		if repeat {
 			needed = 0
 		}
 		switch {
+		case repeat && first.Reference() != reference:
+			done(protocol.KeyReused)
 		case r.Refusal == protocol.Archived, r.Refusal == protocol.TooOld: // It may have been made, and cannot be now.
 			done(protocol.TooOld)
 		case !a.rebuilt:

@@ -137,7 +137,7 @@ func TestATransferLeavesWhatPaymentsHaveBeenPromised(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
 	agreed := d.propose(1, 700, 600, protocol.OK)
 	transfer := func(amount protocol.Amount, found protocol.Reply) (sent bool, outcome protocol.Refusal) {
-		d.Transfer(d.clock, "k", protocol.Address{Ledger: "B", Account: "1"}, amount, func(r protocol.Refusal) { outcome = r })
+		d.Transfer(d.clock, "k", protocol.Address{Ledger: "B", Account: "1"}, amount, "", func(r protocol.Refusal) { outcome = r })
 		d.step("", nil)
 		found.Tag = d.requests[len(d.requests)-1].Tag
 		d.step("B/0", &found)

@@ -66,7 +66,7 @@ func (c *Connector) propose(origin string, m *protocol.Propose) {
 // try says whether a payment would fit if no other were under way.
 func (c *Connector) try(origin string, m *protocol.Propose) protocol.Refusal {
 	switch a := c.accounts[m.Leg.Out.Ledger]; {
-	case c.prices.Pair(m.In.Ledger, m.Leg.Out.Ledger) == nil:
+	case c.prices.Pair(m.In.Ledger, m.Leg.Out.Ledger) == nil, !c.config.Served.Allows(origin):
 		return protocol.NoSuchPair
 	case !a.rebuilt:
 		return protocol.Unavailable
@@ -172,7 +172,7 @@ func (c *Connector) leastGap(from, to *account) time.Duration {
 // judge decides whether one hop is worth paying out for another. It runs on the
 // proposal, and again on the escrow that really arrives, by when the sender's money is locked.
 func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol.Hop, pair *protocol.Pair, agreed, locked bool) protocol.Refusal {
-	if pair == nil {
+	if pair == nil || !agreed && !c.config.Served.Allows(origin) {
 		return protocol.NoSuchPair
 	}
 	// What was agreed stands, even if our trust has changed since.

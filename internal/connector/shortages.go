@@ -2,6 +2,7 @@ package connector
 
 import (
 	"slices"
+	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node/shortage"
@@ -13,8 +14,10 @@ func (c *Connector) Shortages(now protocol.Instant) shortage.List {
 	all := c.prices.Shortages(now)
 	for _, ledger := range ledgersOf(c.prices.Listing()) {
 		all.Add(shortage.Standby, ledger, false, c.uncovered(ledger) && !c.settings.AtomicOnly, "start the other node and let it reach this one, or turn standby_claims off")
-		a := c.accounts[ledger]
-		if a == nil || !a.hasBalance || c.settings.Draining {
+	}
+	for _, position := range c.Positions(now) {
+		ledger, a := position.Ledger, c.accounts[position.Ledger]
+		if all.Add(shortage.Freeze, ledger, false, position.Frozen, "ask the ledger's operator, which has frozen the account"); c.settings.Draining {
 			continue
 		}
 		money := a.balance + a.held()
@@ -24,7 +27,9 @@ func (c *Connector) Shortages(now protocol.Instant) shortage.List {
 			if c.books.peaks[ledger] = peak; c.settings.LowLiquidity[ledger] != 0 {
 				low = a.low
 			}
-			all.Add(shortage.Money, ledger, low, spare <= 0, "add money to the account")
+			if all.Add(shortage.Money, ledger, low || position.Low, spare <= 0, "add money to the account"); position.Low && spare > 0 {
+				all[len(all)-1].Until = now.Time().Add(time.Duration(*position.Hours * float64(time.Hour))).Truncate(time.Second)
+			}
 		}
 		if ceiling := a.position.ceiling; ceiling != 0 && slices.ContainsFunc(c.settings.Pairs, func(p config.Pair) bool { return p.From == ledger && !p.Closed }) {
 			all.Add(shortage.Ceiling, ledger, ceiling-money < ceiling/10, money >= ceiling, "move money out of the account, or raise its ceiling")

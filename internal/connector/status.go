@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/connector/earnings"
 	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/internal/ledger/client/ledgerclient"
@@ -20,6 +21,7 @@ type Status struct {
 	Draining bool                        `json:"draining"`
 	UnderWay int                         `json:"under_way"` // Proposals, payments, claims, and escrows that are owed to it. It may leave at zero.
 	Accounts []AccountStatus             `json:"accounts"`
+	Cover    []client.Position           `json:"cover"`
 	Earnings []Earnings                  `json:"earnings"`
 	Refusals map[protocol.Refusal]uint64 `json:"refusals"`
 	Losses   uint64                      `json:"losses"`          // Payments paid out and not claimed. The log says why.
@@ -110,7 +112,7 @@ func (c *Connector) Status() Status {
 			s.Accounts = append(s.Accounts, c.accountStatus(a))
 		}
 	}
-	s.Earnings = c.earnings.Pairs()
+	s.Cover, s.Earnings = c.Positions(c.now), c.earnings.Pairs()
 	for i := b.count - 1; i >= max(b.count-maxRecent, 0); i-- {
 		r := &b.recent[i%maxRecent]
 		shown := Refused{

@@ -26,6 +26,7 @@ func (c *Console) handlers() map[string]handler {
 		"GET /api/receipt":       finding(c, (*client.Client).Receipt),
 	}
 	maps.Copy(handlers, c.officeHandlers())
+	maps.Copy(handlers, c.firmHandlers())
 	if c.demo != nil {
 		handlers["POST /api/demo/kill"] = c.onNode(func(name string) error { c.demo.Kill(name); return nil })
 		handlers["POST /api/demo/start"] = c.onNode(c.demo.Start)

@@ -3,6 +3,7 @@ package console
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/admin"
@@ -17,6 +18,8 @@ type Credentials struct {
 	machines   map[string]string         // The name of each of two nodes, by its admin URL.
 	wallets    map[string]*client.Client // By ledger.
 	connectors map[string]*config.ConnectorSettings
+	books      map[string]*client.Book // By ledger.
+	scopes     []client.Scope          // Of the wallet's token, if that is a named one.
 }
 
 // ReadCredentials takes the tokens that some nodes' configurations name, and
@@ -24,17 +27,29 @@ type Credentials struct {
 func ReadCredentials(paths []string) (Credentials, error) {
 	c := Credentials{
 		admins: map[string][]admin.Client{}, wallets: map[string]*client.Client{}, connectors: map[string]*config.ConnectorSettings{},
-		machines: map[string]string{},
+		machines: map[string]string{}, books: map[string]*client.Book{},
 	}
 	for _, path := range paths {
 		if err := c.add(path); err != nil {
 			return c, fmt.Errorf("reading the console's credentials from %s: %w", path, err)
 		}
 	}
-	if len(c.admins) == 0 {
-		return c, errors.New("a console needs the node.toml of a replica, a notary, a connector or a wallet")
+	if len(c.admins)+len(c.books) == 0 {
+		return c, errors.New("a console needs the node.toml of a replica, a notary, a connector, a wallet, or an operator that serves its book")
 	}
 	return c, nil
+}
+
+// AddBook gives the console a ledger's book.
+func (c *Credentials) AddBook(ledger string, book *client.Book) { c.books[ledger] = book }
+
+// ForToken returns credentials with nothing but one wallet's client, so that the console can do only what that client's token can.
+func ForToken(wallet *client.Client, info client.Info) (Credentials, error) {
+	c := Credentials{directory: &config.Directory{Format: config.Format}, wallets: map[string]*client.Client{info.Ledger: wallet}, scopes: info.Scopes}
+	for _, l := range info.Ledgers {
+		c.directory.Ledgers = append(c.directory.Ledgers, config.Ledger{ID: l.ID, Asset: l.Asset, Scale: l.Scale})
+	}
+	return c, c.directory.Index()
 }
 
 func (c *Credentials) add(path string) error {
@@ -52,12 +67,18 @@ func (c *Credentials) add(path string) error {
 	self := network.Member(n.Name) // A token goes only where its own node's directory says.
 	if self == nil {
 		return fmt.Errorf("the directory does not list %q", n.Name)
-	} else if self.Role == config.Client {
-		return nil // A pattern may take in an operator's file, or a standby's.
+	}
+	ledger, _, _ := strings.Cut(n.Name, "/")
+	serves := n.Admin != nil && network.Ledger(ledger) != nil && network.Ledger(ledger).Operator == n.Name
+	if self.Role == config.Client && !serves {
+		return nil // A pattern may take in a standby's file, or that of an operator which serves no book.
 	}
 	endpoint, err := admin.ClientOf(path)
 	if err != nil {
 		return err
+	} else if serves {
+		c.AddBook(ledger, client.NewBook(endpoint.URL, endpoint.Token).AllowPlainHTTP())
+		return nil
 	}
 	c.admins[n.Name], c.connectors[n.Name] = append(c.admins[n.Name], *endpoint), n.Connector
 	if self.Standby != "" {

@@ -23,7 +23,6 @@ func (c *Console) officeHandlers() map[string]handler {
 			return w.Accounts(r.Context(), r.FormValue("after"))
 		}),
 		"GET /api/account":   c.atWallet(func(w *client.Client, r *http.Request, at string) (any, error) { return w.Account(r.Context(), at) }),
-		"GET /api/history":   c.atWallet(func(w *client.Client, r *http.Request, at string) (any, error) { return w.History(r.Context(), at, 0) }),
 		"GET /api/under-way": c.atWallet(func(w *client.Client, r *http.Request, at string) (any, error) { return w.UnderWay(r.Context(), at) }),
 		"GET /api/audit":     c.atWallet(func(w *client.Client, r *http.Request, _ string) (any, error) { return w.Audit(r.Context(), 0) }),
 		"GET /api/tokens":    c.atWallet(func(w *client.Client, r *http.Request, _ string) (any, error) { return w.Tokens(r.Context(), "") }),

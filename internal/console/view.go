@@ -28,11 +28,13 @@ type view struct {
 
 type ledgerView struct {
 	client.Ledger
-	Replicas []replicaView `json:"replicas"`
-	Wallet   string        `json:"wallet"`
-	MayPay   bool          `json:"may_pay"`
-	Stalled  bool          `json:"stalled,omitempty"` // It is known to commit nothing.
-	Books    *books        `json:"books,omitempty"`   // Nil unless we have a replica that is serving.
+	Replicas []replicaView  `json:"replicas"`
+	Wallet   string         `json:"wallet"`
+	MayPay   bool           `json:"may_pay"`
+	Scopes   []client.Scope `json:"scopes,omitempty"`  // Of the wallet's token, unless that may do everything.
+	Book     bool           `json:"book,omitempty"`    // We have its operator's.
+	Stalled  bool           `json:"stalled,omitempty"` // It is known to commit nothing.
+	Books    *books         `json:"books,omitempty"`   // Nil unless we have a replica that is serving.
 }
 
 type replicaView struct {
@@ -109,7 +111,7 @@ func (w *watch) view(demo bool, detail string) view {
 	}
 	for _, l := range w.directory.Ledgers {
 		ledger := w.ledger(&l)
-		if ledger.Stalled = stalled(w.members(&l), v.Nodes); ledger.Stalled {
+		if ledger.Stalled = len(l.Replicas) > 0 && stalled(w.members(&l), v.Nodes); ledger.Stalled {
 			for _, name := range l.Replicas {
 				if v.Nodes[name] == "up" || v.Nodes[name] == "leader" {
 					v.Nodes[name] = "unready"
@@ -178,6 +180,7 @@ func (w *watch) hearsay(name string) string {
 
 func (w *watch) ledger(l *config.Ledger) ledgerView {
 	v := ledgerView{Ledger: client.Ledger{ID: l.ID, Asset: l.Asset, Scale: l.Scale}, Wallet: l.Wallet, MayPay: w.wallets[l.ID] != nil}
+	v.Scopes, v.Book, v.Replicas = w.scopes, w.books[l.ID] != nil, []replicaView{}
 	conserved, furthest := true, uint64(0)
 	for _, name := range l.Replicas {
 		r := w.reports[name]

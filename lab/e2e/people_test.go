@@ -112,7 +112,7 @@ func paying(t terminal) {
 	t.await("relay balance japan:1", "1,032 JPY")
 	t.run("relay history kenya:1", "-13.00 KES", "-21.00 KES", "rent", `"flat"`)
 	t.run("relay history japan:1", "from kenya:1", "+20 JPY")
-	t.run("relay statement kenya:1 --from 2020-01-01", ",paid,japan:1,13.00,,KES,rent,flat,\n")
+	t.run("relay statement kenya:1 --from 2020-01-01", ",paid,japan:1,13.00,,KES,rent,flat,,987.00,,12,JPY,,,\n")
 	t.run("relay status kenya:1 rent", "kenya:1 → C0", "C0 → japan:1", "executed")
 
 	t.run("relay verify r.json", "Valid.", "12 JPY", "committee of 4")

@@ -31,6 +31,8 @@ type provider struct {
 
 	fee    int64
 	backup *backup // The one from which it is going to be restored.
+	// resumed, unless nil, is called after a restore, once money may leave again and before the breaks are settled.
+	resumed func()
 }
 
 func (w *world) newProvider(ledger string) *provider {

@@ -84,6 +84,9 @@ func (p *provider) recover(earlier []*move) {
 	p.confirm("freezes")
 	p.confirm("auto-accept")
 	together(p.world, only(p.current(), func(h *holder) bool { return h.at == p }), (*holder).welcome)
+	if p.resumed != nil {
+		p.resumed()
+	}
 	p.settleBreaks()
 }
 

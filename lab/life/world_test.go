@@ -2,6 +2,7 @@ package life
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -45,6 +46,7 @@ type world struct {
 	ctx          context.Context
 	end          context.CancelFunc
 	seed         uint64
+	spec         string // The usual one if it is empty.
 	dir, program string
 	record       *log.Logger
 	net          *local.Network
@@ -89,7 +91,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 
 // found starts the network, and sets both providers up in business.
 func (w *world) found() {
-	w.write("network.json", spec)
+	w.write("network.json", cmp.Or(w.spec, spec))
 	_, err := w.relay("init network.json --freezes --auto-accept=false --first-port %d", loopback.Block(w.t))
 	w.check(err)
 	w.net, err = local.Open(filepath.Join(w.dir, "relay-net"))

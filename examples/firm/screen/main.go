@@ -1,5 +1,5 @@
 // Command screen is the least that a provider must serve to screen its payments, if its accounts are on its ledger.
-// It turns away any whose party data has a watched name.
+// It turns away any whose party data has a watched name or whose route crosses a watched firm, and cash above a limit.
 //
 //	screen ADDRESS SECRET_FILE NAME...
 package main
@@ -10,6 +10,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,15 +18,21 @@ import (
 	"example.com/relay/examples/bank/watch"
 )
 
+const cashLimit = 500_000_00
+
 type watchlist []string
+
+func (w watchlist) has(name string) bool { return slices.Contains(w, name) }
 
 func (w watchlist) Do(_ context.Context, calls []banking.Call) ([]banking.Answer, error) {
 	answers := make([]banking.Answer, len(calls))
 	for i, call := range calls {
 		switch {
 		case call.Do != banking.Screen: // A look-up needs no answer but an empty one.
-		case watch.Finds(call.Parties, w):
+		case watch.Finds(call.Parties, w), call.Route != nil && slices.ContainsFunc(call.Route.Connectors, w.has):
 			answers[i].Refusal = banking.Declined
+		case call.Cash && call.Amount > cashLimit:
+			answers[i].Refusal, answers[i].Reason = banking.Declined, "cash_limit"
 		default:
 			answers[i].State = banking.Approved
 		}

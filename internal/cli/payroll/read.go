@@ -11,6 +11,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/text/sheet"
+	"example.com/relay/internal/wallet/accounts/payee"
 	"example.com/relay/protocol"
 )
 
@@ -37,6 +38,7 @@ type Row struct {
 	Receiver string `json:"receiver"`
 	Amount   int64  `json:"amount"`
 	Memo     string `json:"memo,omitempty"`
+	Name     string `json:"name,omitempty"` // The receiver's, if it is to be checked.
 
 	State   client.State  `json:"state"`
 	Earlier bool          `json:"earlier,omitempty"` // An earlier run sent it.
@@ -62,6 +64,7 @@ type Reader struct {
 	Sender  string
 	Ledgers []client.Ledger
 	Assets  []string // What the payer says that the amounts are in, if it has said.
+	Names   string   // The heading of the column that the receivers' names must match, if any.
 	// Amount reads one of a ledger that is written with a decimal point, and perhaps with its asset.
 	Amount func(ledger, text string) (int64, error)
 }
@@ -85,6 +88,12 @@ func (r Reader) Read(path string) (*Sheet, error) {
 	if err := f.findCurrencies(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	names := slices.IndexFunc(table.Others, func(o sheet.Other) bool {
+		return r.Names != "" && strings.EqualFold(strings.TrimSpace(o.Heading), r.Names)
+	})
+	if names < 0 && r.Names != "" {
+		return nil, fmt.Errorf("%s: it has no column %q of names to check: name that column, as in --check-names='Full name'", path, r.Names)
+	}
 	var rows []*Row
 	var wrong problems
 	for i, cells := range table.Rows {
@@ -95,6 +104,11 @@ func (r Reader) Read(path string) (*Sheet, error) {
 			break
 		}
 		row, err := f.row(cells)
+		if err == nil && names >= 0 {
+			if row.Name = cells.Other(table.Others[names]); !payee.Valid(row.Name) {
+				err = errors.New("it has no name to check")
+			}
+		}
 		wrong.add(cells.Line, err)
 		rows = append(rows, row)
 	}
@@ -102,7 +116,8 @@ func (r Reader) Read(path string) (*Sheet, error) {
 		return nil, fmt.Errorf("%s:\n%w", path, wrong)
 	}
 	totals := r.totalsOf(rows)
-	return &Sheet{Rows: rows, Ignored: table.Ignored(), Unclear: f.unclear(rows, totals), Totals: totals}, nil
+	ignored := slices.DeleteFunc(table.Ignored(), func(part string) bool { return names >= 0 && part == table.Others[names].String() })
+	return &Sheet{Rows: rows, Ignored: ignored, Unclear: f.unclear(rows, totals), Totals: totals}, nil
 }
 
 var (

@@ -239,6 +239,7 @@ func (r *Run) lastTry(ctx context.Context, row *Row, restored bool) (last client
 func (r *Run) order(row *Row) client.Order {
 	o := r.Order
 	o.Key, o.Receiver, o.Amount, o.Memo, o.Deadline = row.Key, row.Receiver, row.Amount, row.Memo, time.Now().Add(r.Within)
+	o.ReceiverName = row.Name
 	return o
 }
 

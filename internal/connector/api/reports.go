@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"fmt"
 	"math/big"
 	"net/http"
 	"regexp"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/admin/jsonapi"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/connector/trades"
@@ -103,18 +105,18 @@ func (s *server) trades(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	t := newTable(w, "time,kind,id,from,payer,received,received_asset,to,payee,paid,paid_asset,unpaid,unpaid_asset")
+	t := newTable(w, "time,kind,id,from,payer,received,received_asset,to,payee,paid,paid_asset,unpaid,unpaid_asset,reference")
 	return t.end(p.Read(r.Context(), p.from, p.until, func(m trades.Movement) {
 		received, unpaid := p.money(m.In.Ledger, int64(m.In.Amount)), ","
 		if m.Kind == trades.Owed || m.Kind == trades.Lost {
 			received, unpaid = unpaid, received
 		}
 		t.line(m.At.Time().UTC().Format(time.RFC3339Nano), string(m.Kind), m.ID.String(), sheet.Cell(m.In.Ledger), sheet.Cell(m.In.Counterparty), received,
-			sheet.Cell(m.Out.Ledger), sheet.Cell(m.Out.Counterparty), p.money(m.Out.Ledger, int64(m.Out.Amount)), unpaid)
+			sheet.Cell(m.Out.Ledger), sheet.Cell(m.Out.Counterparty), p.money(m.Out.Ledger, int64(m.Out.Amount)), unpaid, sheet.Cell(m.Reference))
 	}))
 }
 
-var rateSyntax = regexp.MustCompile(`^([^/=]+)/([^/=]+)=([1-9]\d{0,18}/[1-9]\d{0,18})$`)
+var rateSyntax = regexp.MustCompile(`^([^/=]+)/([^/=]+)=(?:([1-9]\d{0,18}/[1-9]\d{0,18})|([\d.]+ *\pL.*))$`)
 
 func (s *server) tally(r *http.Request) (*report, []client.Profit, error) {
 	p, err := s.report(r, "rate")
@@ -125,7 +127,14 @@ func (s *server) tally(r *http.Request) (*report, []client.Profit, error) {
 	for _, text := range r.URL.Query()["rate"] {
 		parts := rateSyntax.FindStringSubmatch(text)
 		if parts == nil || p.network.Ledger(parts[1]) == nil || p.network.Ledger(parts[2]) == nil {
-			return nil, nil, refusal(protocol.Malformed, "%q is not a rate between two ledgers: write it like kenya/japan=87/1", text)
+			return nil, nil, refusal(protocol.Malformed, "%q is not a rate between two ledgers: write it like kenya/japan=87/1, or kenya/japan=0.87 KES per JPY", text)
+		}
+		if parts[4] != "" {
+			rate, err := config.ParsePrice(parts[4], p.network.Ledger(parts[1]), p.network.Ledger(parts[2]))
+			if err != nil {
+				return nil, nil, refusal(protocol.Malformed, "%v", err)
+			}
+			parts[3] = fmt.Sprintf("%d/%d", rate[0], rate[1])
 		}
 		rates[trades.Pair{From: parts[1], To: parts[2]}], _ = new(big.Rat).SetString(parts[3])
 	}
@@ -142,7 +151,7 @@ func (s *server) profit(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return answer(w, http.StatusOK, days)
+	return jsonapi.Answer(w, days)
 }
 
 func (s *server) profitCSV(w http.ResponseWriter, r *http.Request) error {

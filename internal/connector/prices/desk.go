@@ -39,6 +39,7 @@ type Desk struct {
 	winding    map[direction]protocol.Instant // Until when. See windDown.
 	fed        map[direction]fedPrice
 	lapsed     map[direction]protocol.Instant // When the fed prices ended that Expire is withdrawing.
+	frozen     map[string]bool                // By ledger.
 	bequeathed bool
 }
 
@@ -125,13 +126,14 @@ func (d *Desk) Check(next *config.Node) error {
 // Adopt takes a configuration and its listing, and reports whether the wallets must be told.
 // A new directory makes every connector reload at once, and most have nothing to tell.
 func (d *Desk) Adopt(now protocol.Instant, c *config.Node, listing *protocol.Listing, bounds Bounds) (news bool) {
+	relisted := d.config != nil && !reflect.DeepEqual(d.config.Served, c.Served)
 	d.config, d.listing, d.pledging.run = c, listing, cmp.Or(d.pledging.run, now)
 	d.dropFed()
 	d.setGaps(bounds)
 	d.remember()
 	was, limits := d.offered, d.limits
 	d.issue(now, d.offer())
-	return was == nil || !slices.Equal(was.Pairs, d.offered.Pairs) || !was.Trust.Equal(d.offered.Trust) || d.limits != limits
+	return was == nil || relisted || !slices.Equal(was.Pairs, d.offered.Pairs) || !was.Trust.Equal(d.offered.Trust) || d.limits != limits
 }
 
 // FollowBounds reports whether a ledger's failover has changed, and our gaps with it.
@@ -176,7 +178,7 @@ func (d *Desk) offer() *protocol.Listing {
 		if doubt != nil {
 			slog.Error("a pair is not offered until its price is corrected", "pair", p.Direction(), "cause", doubt)
 		}
-		if p.Closed || settings.Draining || doubt != nil || !d.priced(&pair) {
+		if p.Closed || settings.Draining || doubt != nil || d.stopped(&pair) || !d.priced(&pair) {
 			continue
 		}
 		if settings.AtomicOnly {

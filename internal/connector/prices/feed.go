@@ -44,7 +44,7 @@ func (d *Desk) Feed(now protocol.Instant, feed *client.Feed) error {
 	next, named := maps.Collect(maps.All(d.fed)), map[direction]bool{}
 	for _, p := range feed.Prices {
 		key, setting := direction{p.From, p.To}, d.settingOf(p.From, p.To)
-		if err := d.checkFed(&p, setting); err != nil {
+		if err := cmp.Or(d.readPrice(&p), d.checkFed(&p, setting)); err != nil {
 			return fmt.Errorf("the price from %q to %q: %w", p.From, p.To, err)
 		}
 		if named[key] {
@@ -86,7 +86,7 @@ func (d *Desk) checkFed(p *client.Price, setting *config.Pair) error {
 	case setting == nil || !setting.Fed:
 		return errors.New("the connector's file has no such pair with fed = true")
 	case len(p.Rate) != 2 || p.Rate[0] == 0 || p.Rate[1] == 0:
-		return errors.New("write the rate as two positive integers: [3, 2] asks 3 for every 2 that are paid out")
+		return errors.New("write the rate as two positive integers: [3, 2] asks 3 for every 2 that are paid out. Or give a price, such as '0.88 KES per JPY'")
 	case p.Fee != nil && (*p.Fee < 0 || *p.Fee > int64(protocol.MaxAmount)), p.Largest < 0:
 		return errors.New("the fee and the largest payment must be amounts, and not negative")
 	case !p.Expires.IsZero():
@@ -218,6 +218,9 @@ func (d *Desk) Shown() []client.Price {
 			continue
 		}
 		p := client.Price{From: pair.From, To: pair.To, Rate: []uint64{pair.Num, pair.Den}, Fee: new(int64(pair.Fee))}
+		if from, to := d.config.Network.Ledger(pair.From), d.config.Network.Ledger(pair.To); from != nil && to != nil {
+			p.Price = config.FormatPrice([2]uint64(p.Rate), from, to)
+		}
 		if largest := d.Largest(pair.From, pair.To); largest < protocol.MaxAmount {
 			p.Largest = int64(largest)
 		}

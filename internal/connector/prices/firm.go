@@ -63,7 +63,7 @@ func (d *Desk) windDown(now protocol.Instant, l *protocol.Listing) {
 			}
 		}
 		offered := slices.ContainsFunc(l.Pairs, func(p protocol.Pair) bool { return key == direction{p.From, p.To} })
-		if offered || last.until < now || d.config.Connector.Draining {
+		if offered || last.until < now || d.config.Connector.Draining || d.stopped(&pair) {
 			continue
 		}
 		if last.Gap, last.Firm = pair.Gap, 0; d.config.Connector.AtomicOnly {

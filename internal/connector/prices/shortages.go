@@ -16,7 +16,7 @@ func (d *Desk) Shortages(now protocol.Instant) (all shortage.List) {
 	doubts := sync.OnceValue(func() map[int]error { return d.config.Connector.DoubtedPrices(d.last) })
 	for i, p := range d.config.Connector.Pairs {
 		switch fed, has := d.fed[direction{p.From, p.To}]; {
-		case p.Closed:
+		case p.Closed, d.frozen[p.From], d.frozen[p.To]:
 		case d.Pair(p.From, p.To) == nil && doubts()[i] != nil:
 			all.Add(shortage.Price, p.Direction(), false, true, doubts()[i].Error())
 		case has: // A feed that keeps up replaces a price before the last fifth of its time.

@@ -44,6 +44,8 @@ type Movement struct {
 	At      protocol.Instant
 	ID      protocol.Hash // The payment's, or a plain transfer's own.
 	In, Out Side
+
+	Reference string // Of a plain transfer.
 }
 
 // A Side is one escrow. It is zero if there is none.
@@ -100,22 +102,22 @@ func (r *Reader) Read(ctx context.Context, from, until protocol.Instant, take fu
 			unmatched[l] = h
 		case h.pays:
 			delete(unmatched, l)
-			within(Movement{Traded, other.at, protocol.Hash(l.payment), h.Side, other.Side})
+			within(Movement{Traded, other.at, protocol.Hash(l.payment), h.Side, other.Side, ""})
 		default:
 			delete(unmatched, l)
-			within(Movement{Traded, h.at, protocol.Hash(l.payment), other.Side, h.Side})
+			within(Movement{Traded, h.at, protocol.Hash(l.payment), other.Side, h.Side, ""})
 		}
 	}
 	match := func(ledger string, e *protocol.Escrow) error {
 		in, out := Side{ledger, e.Payer, e.Amount}, Side{ledger, e.Payee, e.Amount}
 		plain := e.Terms.Mode == protocol.Plain
 		if e.Payee == r.Account && plain {
-			within(Movement{Kind: In, At: e.SettledAt, ID: protocol.Hash(e.ID), In: in})
+			within(Movement{Kind: In, At: e.SettledAt, ID: protocol.Hash(e.ID), In: in, Reference: e.Reference()})
 		} else if e.Payee == r.Account {
 			meet(link{e.Terms.ID(), e.Terms.Deadline, e.Terms.Onward(e.ID, e.Payee).Key}, half{in, e.SettledAt, e.ID, true})
 		}
 		if e.Payer == r.Account && plain {
-			within(Movement{Kind: Out, At: e.SettledAt, ID: protocol.Hash(e.ID), Out: out})
+			within(Movement{Kind: Out, At: e.SettledAt, ID: protocol.Hash(e.ID), Out: out, Reference: e.Reference()})
 		} else if e.Payer == r.Account {
 			meet(link{e.Terms.ID(), e.Terms.Deadline, e.Key}, half{out, e.SettledAt, e.ID, false})
 		}

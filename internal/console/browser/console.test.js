@@ -454,6 +454,103 @@ test('the pages show a dead node of two, silent notaries, a new price and why th
   await see('All 19 nodes up')
 })
 
+async function fetched(button, on = page) {
+  const [file] = await Promise.all([on.waitForEvent('download'), on.getByRole('button', {name: button, exact: true}).click()])
+  return readFileSync(await file.path(), 'utf8')
+}
+
+test('a treasurer sees how long each account lasts, and who has paid in', async () => {
+  relay('accounts', 'open', 'japan:pacific-treasury')
+  const {secret} = JSON.parse(relay('tokens', 'issue', 'japan:pacific-treasury', 'desk', '--scopes', 'read,pay,receive', '--json'))
+  const config = join(net, 'nodes', 'pacific', 'node.toml')
+  writeFileSync(join(scratch, 'japan.token'), secret)
+  writeFileSync(config, `${readFileSync(config, 'utf8')}\n[connector.treasury.japan]\ntoken_file = '${join(scratch, 'japan.token')}'\n`)
+  execFileSync(RELAY, ['admin', 'reload', config])
+  relay('pay', 'japan:7', 'japan:pacific-treasury', '321', '--memo', 'top-up 7')
+  relay('pay', 'kenya:9', 'japan:2', '10,000')
+  relay('pay', 'europe:8', 'japan:2', '10,000')
+  await go('connectors')
+  await go('pacific')
+  for (const text of [/[\d,.]+ hours/, 'not draining', 'top-up 7', 'swept from the treasury account', 'Wallets served: all.']) await see(text)
+  await shoot('treasury')
+})
+
+test('an operator balances its book, and freezes a connector', async () => {
+  await go('ledgers')
+  await go('europe')
+  assert.match(await fetched('Download the trial balance'), /account,europe:savanna,[^]*\ntotal,,([\d.]+),EUR,\nissued,,\1,EUR,\n$/)
+  await page.getByLabel('Account').fill('nobody')
+  await press('Show')
+  await see('There is no such account')
+  await page.getByLabel('Account').fill('savanna')
+  await press('Show')
+  await page.getByLabel('Reason').fill('order 12')
+  await press('Freeze')
+  await see('The operator has frozen it.')
+  await page.getByRole('cell', {name: 'order 12'}).waitFor()
+  assert.match(await fetched('Download the statement'), /^line,.*\nopening,[^]*\npayment,[^]*\nclosing,/)
+  await shoot('book')
+  await go('savanna')
+  await see('frozen by its operator')
+  await page.goBack()
+  await page.getByLabel('Reason').fill('order 12 ends')
+  await press('Unfreeze')
+  await see('was lifted')
+})
+
+test('a compliance officer sets lists and a sender’s data, and exports', async () => {
+  await visit('#/accounts/kenya')
+  await page.getByLabel('Ledgers in transit', {exact: true}).fill('atlantis')
+  await press('Set the ledgers in transit')
+  await see('The directory has no ledger')
+  await page.getByLabel('Ledgers in transit', {exact: true}).fill('europe')
+  await press('Set the ledgers in transit')
+  await see('Ledgers in transit: all but europe.')
+  assert.throws(() => relay('quote', 'kenya:8', 'japan:2', '10'), /no_route/)
+  await page.getByLabel('Ledgers in transit', {exact: true}).fill('')
+  await press('Set the ledgers in transit')
+  await see('Ledgers in transit: all.')
+  await shoot('compliance')
+
+  await visit('#/account/kenya:8')
+  await see('has no verified data')
+  await page.getByLabel('Verified data').fill('{"originator": {"name": "<b>Amina</b>"}}')
+  await press('Save the data')
+  await see('{"originator":{"name":"<b>Amina</b>"}}')
+  relay('pay', 'kenya:8', 'japan:2', '77', '--key', 'identified')
+  await go('accounts')
+  await go('kenya')
+  assert.match(await fetched('Export for a regulator'), /kenya:8,japan:2,.*kenya > .* > europe > .* > japan.*<b>Amina/)
+})
+
+test('a read-only token opens a console that finds and explains, and can spend nothing', async () => {
+  const {id} = JSON.parse(relay('pay', 'kenya:8', 'japan:2', '4,321', '--memo', 'sought', '--json'))
+  process.env.RELAY_TOKEN = JSON.parse(relay('tokens', 'issue', 'kenya', 'support', '--scopes', 'read', '--json')).secret
+  const urlOf = node => 'http://' + readFileSync(join(net, 'nodes', node, 'node.toml'), 'utf8').match(/\[wallet][^]*?listen = '(.*)'/)[1]
+  const desk = await open(await serve('console', '--wallet', ['kenya.wallet', 'kenya.wallet.2'].map(urlOf).join()))
+  delete process.env.RELAY_TOKEN
+  for (const tab of ['ledgers', 'connectors', 'committees', 'accounts', 'payments']) await go(tab, desk)
+  await desk.getByLabel('ID', {exact: true}).fill(id)
+  await desk.getByRole('button', {name: 'Look it up'}).click()
+  await go('to japan:2', desk)
+  for (const text of ['4,321 JPY', 'from the order to the first lock']) await see(text, desk)
+  await shoot('support-payment', desk)
+
+  await desk.evaluate(() => { location.hash = '#/account/kenya:8' })
+  await desk.getByLabel('At least').fill('1,000')
+  await desk.getByRole('button', {name: 'Filter'}).click()
+  await desk.waitForFunction(() => document.querySelectorAll('tbody tr').length === 1)
+  assert.match(await fetched('Download the statement', desk), /\n,,opening,[^]*,sought,[^]*,4321,JPY,[^]*\n,,closing,/)
+  await shoot('support-account', desk)
+  assert.deepEqual(await desk.getByRole('button').allTextContents(), ['Filter', 'Download the statement'])
+  assert.equal(await desk.getByRole('link', {name: 'Send a payment'}).count(), 0)
+  const order = {key: 'forbidden', sender: 'kenya:8', receiver: 'kenya:9', amount: 1, max_cost: 1}
+  const told = await desk.evaluate(async order => (await import('./store.js')).api('pay', order).catch(error => error.code), order)
+  assert.equal(told, 'not_authorized')
+  await desk.close()
+  await go('overview')
+})
+
 test('traffic reaches the charts and the map', async () => {
   await press('Start some traffic')
   await page.locator('.corridor').getByText(/^([2-9]|\d\d)[\d.]* a second/).first().waitFor()

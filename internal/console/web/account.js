@@ -1,15 +1,16 @@
 // @ts-check
 // One customer's page.
 
-import {h, card, table, badge, empty, path} from './dom.js'
-import {api, newKey, ledgerOf} from './store.js'
+import {h, card, empty} from './dom.js'
+import {api, newKey, ledgerOf, can} from './store.js'
 import {money, parseMoney} from './format.js'
 import {read, url, act, busy, outcome, submitting} from './remote.js'
-import {change, dated, standingOf} from './accounts.js'
+import {change, standingOf} from './accounts.js'
 import {underWay} from './payments.js'
+import {history} from './history.js'
+import {originator} from './compliance.js'
 
 /** @typedef {{action: string, key: string, amount: number, reference: string}} Cash */
-/** @typedef {{state: string, incoming?: boolean, sender: string, receiver: string, key?: string, mode?: string, amount: number, cost?: number, memo?: string, updated: string}} Payment */
 
 /** @type {Record<string, string[]>} */
 const actions = {active: ['Freeze', 'Close'], frozen: ['Unfreeze'], closed: ['Reopen']}
@@ -23,10 +24,11 @@ export function account(at = '') {
     h('section.card.headline',
       h('div', standingOf(a.standing), h('h1', money(at, a.available_text), h('span.muted', ` in ${a.account}`)),
         a.held > 0 && h('p.muted', `Another ${money(at, a.held_text)} is locked in payments under way.`)),
-      h('div', standingForm(at, a.standing), outcome('standing ' + at))),
-    card('Cash', 'To and from the provider’s float', cashForm(at), outcome('cash ' + at)),
+      (can(at, 'freeze') || can(at, 'accounts')) && h('div', standingForm(at, a.standing), outcome('standing ' + at))),
+    can(at, 'cash') && card('Cash', 'To and from the provider’s float', cashForm(at), outcome('cash ' + at)),
     card('Payments under way', '', read(url('under-way', {at}), underWay)),
-    card('Latest payments that have ended', '', read(url('history', {at}), history)),
+    history(at),
+    originator(at),
   ])
 }
 
@@ -84,11 +86,3 @@ function cashForm(at) {
     noDefault(),
     h('button', {name: 'action', value: 'deposit'}, 'Deposit'), h('button', {name: 'action', value: 'withdraw'}, 'Withdraw'))
 }
-
-/** @type {(page: {events: {payment: Payment}[] | null}) => unknown} */
-const history = ({events}) => !events?.length ? empty('None yet.') : table(['Time', 'With', '#Amount', 'Outcome', 'Memo'], events.slice(0, 25).map(({payment: p}) => [
-  dated(p.updated),
-  p.incoming ? `from ${p.sender}` : p.key && p.mode ? h('a', {href: path('payment', p.sender, p.key)}, `to ${p.receiver}`) : `to ${p.receiver}`,
-  p.incoming ? money(p.receiver, p.amount) : p.state === 'paid' ? money(p.sender, -(p.cost ?? p.amount)) : '–',
-  badge(p.state), p.memo && h('span.note', p.memo),
-]))

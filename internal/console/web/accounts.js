@@ -2,9 +2,10 @@
 // A provider's page: its accounts, its tokens, what its staff did, and the day's export.
 
 import {h, card, table, badge, empty, path, muted} from './dom.js'
-import {store, api} from './store.js'
+import {store, api, can} from './store.js'
 import {money, count, moment} from './format.js'
 import {read, url, act, busy, outcome, submitting, download, today} from './remote.js'
+import {compliance} from './compliance.js'
 
 const shownAccounts = 50
 
@@ -48,12 +49,13 @@ export function accounts(ledger, after = '') {
     card(`Accounts on ${at}`, h('form.inline', {onsubmit: find}, h('input', {name: 'name', placeholder: 'Account', 'aria-label': 'Account', required: true}), h('button', 'Find')),
       read(url('accounts', {at, after}), page => listing(at, page))),
     h('div.halves',
-      card('Open accounts', '', h('form.inline', {onsubmit: open},
+      can(at, 'accounts') && card('Open accounts', '', h('form.inline', {onsubmit: open},
         h('input', {name: 'names', placeholder: 'amina, baraka', 'aria-label': 'Names', required: true}), h('button', {disabled: busy('open ' + at)}, 'Open')), outcome('open ' + at)),
       card('Close a day', 'Every balance and entry, by the day in UTC. Today’s is as of now.', h('form.inline', {onsubmit: submitting('export ' + at, ({day}) => download(url('export', {at, day}), `${at}-${day}.csv`))},
         h('input', {name: 'day', type: 'date', value: today(), 'aria-label': 'Day', required: true}), h('button', {disabled: busy('export ' + at)}, 'Export')), outcome('export ' + at))),
-    card('What staff did', 'The latest of the audit log', read(url('audit', {at}), deeds)),
-    card('Named tokens', '', read(url('tokens', {at}), all => tokens(at, all)), outcome('revoke ' + at)),
+    compliance(at),
+    can(at, 'audit') && card('What staff did', 'The latest of the audit log', read(url('audit', {at}), deeds)),
+    can(at, 'tokens') && card('Named tokens', '', read(url('tokens', {at}), all => tokens(at, all)), outcome('revoke ' + at)),
   ]
 }
 

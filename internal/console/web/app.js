@@ -1,5 +1,5 @@
 import {h, patch, path, badge, empty, tone} from './dom.js'
-import {store, refresh, machines} from './store.js'
+import {store, refresh, machines, can} from './store.js'
 import {count} from './format.js'
 import {overview} from './overview.js'
 import {ledgers, committees, undecided} from './members.js'
@@ -9,10 +9,11 @@ import {payment} from './payment.js'
 import {send} from './send.js'
 import {accounts} from './accounts.js'
 import {account} from './account.js'
+import {found} from './history.js'
 import {words} from './words.js'
 
 const tabs = {overview, payments, accounts, ledgers, connectors, committees, words}
-const pages = new Map(Object.entries({...tabs, payment, account, connector, send}))
+const pages = new Map(Object.entries({...tabs, payment, found, account, connector, send}))
 
 function health() {
   const states = machines(), nodes = Object.keys(states)
@@ -21,6 +22,7 @@ function health() {
   const named = (names, noun) => names.length < 4 ? names.join(', ') : count(names.length, noun)
   const troubles = [stalled.length && `${named(stalled, 'ledger')} without a quorum`, undecided() && 'notaries without a quorum', down.length && `${named(down, 'node')} down`]
   if (troubles.some(Boolean)) return h('span.chips', troubles.filter(Boolean).map(text => badge('down', text)))
+  if (!nodes.length) return undefined // It has only a wallet's token.
   return up.length === nodes.length ? badge('up', `All ${nodes.length} nodes up`) : badge('unknown', `${up.length} of ${nodes.length} nodes seen`)
 }
 
@@ -42,7 +44,7 @@ store.redraw = () => {
       h('a.brand', {href: '#/'}, h('img', {src: 'icon.svg', alt: ''}), 'relay'),
       Object.keys(tabs).map(tab => h('a.tab', {href: path(tab), 'aria-current': tab.startsWith(page) && 'page'}, tab)),
       h('span.health', net && !trouble && health()),
-      net?.ledgers.some(l => l.may_pay) && h('a.button.primary', {href: path('send')}, 'Send a payment')),
+      net?.ledgers.some(l => can(l.id, 'pay')) && h('a.button.primary', {href: path('send')}, 'Send a payment')),
     h('div.trouble', {role: 'alert'}, trouble),
     h('main', {id: page, 'data-of': parameters.join('/'), class: trouble && 'stale'}, net ? pages.get(page)(...parameters) : !trouble && empty('Loading…'))))
 }

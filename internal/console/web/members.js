@@ -3,6 +3,7 @@
 import {h, card, table, badge, empty, muted, ledgerLink, tone} from './dom.js'
 import {store, isUp, isDown} from './store.js'
 import {money, moment, number, sum} from './format.js'
+import {book} from './book.js'
 import {connectors} from './connectors.js'
 
 export function chip(node, label = node) {
@@ -25,6 +26,7 @@ export function ledgers(id) {
       table(['Ledger', 'Replicas', 'Wallet', '#Available', '#Held', '#Issued', 'Money'], rows)),
     one && card('Replicas', '', table(['Replica', 'State', '#Term', '#Changes applied', '#Escrows held'],
       one.replicas.map(r => [r.name, badge(nodes[r.name]), ...[r.term, r.cursor, r.escrows].map(n => r.term ? number(n) : '–')]))),
+    one?.book && book(id),
     one && connectors(id),
   ]
 }

@@ -30,7 +30,7 @@ export function payment(sender = '', key = '') {
   const {payment: p, error} = shown
   if (!shown.busy && !(p && settled(p))) follow(shown)
   if (!p) return card('Payment', key, empty(error ? sentence(error.message) : 'Asking the wallet…'))
-  const facts = [['Key', p.key], ['Mode', p.mode], ['Deadline', p.deadline && moment(p.deadline)], ['Memo', p.memo],
+  const facts = [['Key', p.key], ['Ordered', p.timeline?.ordered && moment(p.timeline.ordered)], ['Mode', p.mode], ['Deadline', p.deadline && moment(p.deadline)], ['Memo', p.memo],
     ['Provider’s fee', p.fee && money(p.sender, p.fee)], ['Returns', p.returns && h('code', p.returns)],
     ['Earlier attempts', p.attempt && `${p.attempt}, refunded in full`], ['ID', p.id && h('code', p.id)]]
   return [
@@ -38,11 +38,20 @@ export function payment(sender = '', key = '') {
       h('div', badge(p.state), h('h1', money(p.receiver, p.amount), h('span.muted', ` from ${p.sender} to ${p.receiver}`)),
         h('p.story', story(p)), error && h('p.bad', sentence(error.message))),
       p.state === 'paid' && h('button', {onclick: () => saveReceipt(shown)}, 'Download the receipt')),
+    waits(p),
     p.hops && card('Hops', 'Each as its own ledger tells it, by that ledger’s clock', timeline(p), hopTable(p)),
     h('div.halves',
       p.hops && h('div.stack', card(p.mode === 'atomic' ? 'Verdict' : 'Signature', '', verdict(p)), p.hops.length > 1 && card('Fees', p.state === 'refunded' && 'As quoted. Nothing was charged.', fees(p.hops))),
       card('Details', '', h('dl', facts.filter(([, value]) => value).map(([name, value]) => [h('dt', name), h('dd', value)])))),
   ]
+}
+
+// waits has the time that no ledger saw.
+function waits({timeline: {ordered, waits = []} = {}, hops}) {
+  const locked = ordered && hops?.[0].prepared_at && Math.max(instant(hops[0].prepared_at) - instant(ordered), 0)
+  return (waits.length > 0 || locked > 0) && card('Before the money was locked', locked > 0 && `${duration(locked)} from the order to the first lock`,
+    waits.length ? table(['Waited for', 'Who', '#Time'], waits.map(w => [w.for, w.by, w.until ? duration(instant(w.until) - instant(w.from)) : 'still waiting']))
+      : empty('No wait is on record.'))
 }
 
 function story(p) {

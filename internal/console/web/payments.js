@@ -27,6 +27,12 @@ function find(event) {
   location.hash = path('payment', sender.trim(), key.trim())
 }
 
+function findByID(event) {
+  event.preventDefault()
+  const {at, id} = Object.fromEntries(new FormData(event.target))
+  location.hash = path('found', at.trim(), id.trim())
+}
+
 export function payments() {
   const {net} = store
   if (!net.ledgers.some(l => l.may_pay)) return card('Payments', '', empty('Payments are shown only with a wallet’s token.'))
@@ -34,6 +40,9 @@ export function payments() {
     h('input', {name: 'sender', placeholder: 'Sender', 'aria-label': 'Sender', required: true}),
     h('input', {name: 'key', placeholder: 'Key', 'aria-label': 'Key', required: true}), h('button', 'Find'))
   return [
+    card('Find a payment by its ID', 'As a statement or a receipt shows it', h('form.inline', {onsubmit: findByID},
+      h('input', {name: 'at', value: net.ledgers.find(l => l.may_pay).id, placeholder: 'Ledger or account', 'aria-label': 'Ledger or account', required: true}),
+      h('input', {name: 'id', placeholder: 'ID', 'aria-label': 'ID', required: true}), h('button', 'Look it up'))),
     card('Payments under way', '', read('all-under-way', underWay)),
     card('Latest payments', search, paymentTable(net.recent.slice(0, 15), true)),
     card('Latest failures', 'Of a busy wallet, these lists show a sample', paymentTable(net.failed, true)),

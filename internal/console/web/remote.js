@@ -24,6 +24,10 @@ export const url = (path, query) => `${path}?${new URLSearchParams(query)}`
 
 export const today = () => new Date().toISOString().slice(0, 10)
 
+/** @type {() => Element[]} */
+export const periodFields = () => [
+  h('label', 'First day ', h('input', {name: 'first', type: 'date', max: today()})), h('label', 'Last day ', h('input', {name: 'last', type: 'date'}))]
+
 /**
  * read draws the latest answer, and asks again once that is older than some milliseconds.
  * @type {(path: string, draw: (value: any) => unknown, fresh?: number) => unknown}

@@ -47,3 +47,5 @@ export function newKey() {
   const bits = [...crypto.getRandomValues(new Uint8Array(18))].map(n => (n % 16).toString(16)).join('')
   return `${ms.slice(0, 8)}-${ms.slice(8)}-7${bits.slice(0, 3)}-8${bits.slice(3, 6)}-${bits.slice(6)}`
 }
+// can reports whether the console's token for a wallet has a scope. The wallet enforces that: this only hides what it would refuse.
+export const can = (address, scope) => Boolean(ledgerOf(address)?.may_pay) && (ledgerOf(address).scopes?.includes(scope) ?? true)

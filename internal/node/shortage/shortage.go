@@ -9,10 +9,12 @@ type Kind string
 
 // Those of connectors, wallets, notaries and replicas.
 const (
-	Price   Kind = "price"
-	Money   Kind = "money"
-	Ceiling Kind = "ceiling"
-	Standby Kind = "standby"
+	Price    Kind = "price"
+	Money    Kind = "money"
+	Ceiling  Kind = "ceiling"
+	Freeze   Kind = "freeze"
+	Treasury Kind = "treasury"
+	Standby  Kind = "standby"
 
 	Certificate  Kind = "certificate"
 	Token        Kind = "token"
@@ -26,7 +28,7 @@ const (
 )
 
 // Kinds has them all.
-var Kinds = []Kind{Price, Money, Ceiling, Standby, Certificate, Token, Rows, Confirmation, Webhooks, Charter, Seats, Disk}
+var Kinds = []Kind{Price, Money, Ceiling, Standby, Freeze, Treasury, Certificate, Token, Rows, Confirmation, Webhooks, Charter, Seats, Disk}
 
 // A Shortage is one thing that is low, or out.
 type Shortage struct {

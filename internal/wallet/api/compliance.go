@@ -94,7 +94,7 @@ func (s *server) setOriginators(r *request) (any, error) {
 	return struct{}{}, s.office.Identify(r.Context(), r.by(), all)
 }
 
-const transmittalHeader = "line,time,id,sender,receiver,sent,sent_asset,received,received_asset,fee,route,memo,returns,parties,salt\n"
+const transmittalHeader = "line,time,id,sender,receiver,sent,sent_asset,received,received_asset,fee,route,memo,returns,parties\n"
 
 func (s *server) exportTransmittals(r *request) (any, error) {
 	ctx, unserved := s.core.rows.Life(r.Context()) // Its reads must all be of one history.
@@ -134,7 +134,7 @@ func (s *server) exportTransmittals(r *request) (any, error) {
 			}
 			count += len(all)
 		}
-		_, _ = out.WriteString("total,," + strconv.Itoa(count) + ",,,,,,,,,,,,\n")
+		_, _ = out.WriteString("total,," + strconv.Itoa(count) + ",,,,,,,,,,,\n")
 		return out.Flush()
 	})
 }
@@ -196,14 +196,14 @@ func (t *transmittal) line(money currencies) string {
 		}
 		route = route[:len(route)-1]
 	}
-	var parties, salt string
+	var parties string
 	if t.parties != nil {
-		parties, salt = t.parties.Data, t.parties.Salt.String()
+		parties = t.parties.Data
 	} else if t.escrow.Terms.Parties != (protocol.Hash{}) {
 		parties = "lost"
 	}
 	return strings.Join([]string{
 		kind, t.Updated.Format(time.RFC3339Nano), t.ID, sheet.Cell(t.Sender), sheet.Cell(t.Receiver), sent, money.cells(t.Receiver, t.Amount), fee,
-		sheet.Cell(strings.Join(route, " > ")), sheet.Cell(t.Memo), t.Returns, sheet.Cell(parties), salt,
+		sheet.Cell(strings.Join(route, " > ")), sheet.Cell(t.Memo), t.Returns, sheet.Cell(parties),
 	}, ",") + "\n"
 }

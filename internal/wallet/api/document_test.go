@@ -2,7 +2,6 @@ package api
 
 import (
 	"maps"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -10,52 +9,17 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/document"
 )
 
 func TestTheDocumentHasTheRoutesAndTheClientsFields(t *testing.T) {
-	var document struct {
-		Paths      map[string]map[string]any
-		Components struct {
-			Schemas map[string]struct{ Properties map[string]any }
-		}
-	}
-	if err := yaml.Unmarshal(openAPI, &document); err != nil {
-		t.Fatal(err)
-	}
-	agree := func(what string, code, documented []string) {
-		slices.Sort(code)
-		if slices.Sort(documented); !slices.Equal(code, documented) {
-			t.Errorf("%s:\nthe code has     %q\nthe document has %q", what, code, documented)
-		}
-	}
-
-	var routes []string
-	for path, methods := range document.Paths {
-		for method := range methods {
-			if method != "parameters" {
-				routes = append(routes, strings.ToUpper(method)+" "+path)
-			}
-		}
-	}
-	agree("routes", slices.Collect(maps.Keys(new(server).handlers())), routes)
-
-	for _, value := range []any{
+	document.Check(t, openAPI, slices.Collect(maps.Keys(new(server).handlers())),
 		client.Order{}, client.Quote{}, client.Hop{}, client.Payment{}, client.Event{},
 		client.Account{}, client.Info{}, client.Error{}, client.Key{}, client.Grant{}, client.Suspended{},
 		client.AccountChange{}, client.ListedAccount{}, client.Cash{}, client.TokenRequest{}, client.AuditEntry{},
 		client.Fee{}, client.Tariff{}, client.NameCheck{}, client.NameResult{},
 		client.Timeline{}, client.Wait{}, client.Swept{}, client.List{}, client.Counterparties{}, client.Originator{}, client.TravelRule{},
-	} {
-		var names []string
-		kind := reflect.TypeOf(value)
-		for field := range kind.Fields() {
-			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-			if name != "-" {
-				names = append(names, name)
-			}
-		}
-		agree(kind.Name(), names, slices.Collect(maps.Keys(document.Components.Schemas[kind.Name()].Properties)))
-	}
+	)
 }
 
 func TestEachRouteTakesTheDocumentsParameters(t *testing.T) {

@@ -641,7 +641,7 @@ paths:
       operationId: exportTravelRule
       summary: Get every payment that was made in a period, with its parties, amounts and route.
       description: |
-        The columns are line, time, id, sender, receiver, sent, sent_asset, received, received_asset, fee, route, memo, returns, parties and salt.
+        The columns are line, time, id, sender, receiver, sent, sent_asset, received, received_asset, fee, route, memo, returns and parties.
         A line is outgoing or incoming. The last is the total, with the count under id, and without it the export is incomplete.
         An incoming payment has no amount sent, and only the end of its route. Parties is "lost" if the wallet can no longer read it.
       parameters:
@@ -976,6 +976,7 @@ components:
         ledger: {type: string}
         ready: {type: boolean}
         restored: {type: boolean, description: "Its ledger has at some time been restored from a backup, and so may have forgotten keys."}
+        scopes: {type: array, items: {type: string, enum: [read, pay, receive, accounts, freeze, cash, audit, comply]}, description: "Those of the caller's token, if that is a named one."}
         unheard: {type: integer, description: "Connectors, wallets and notaries that it has tried in vain to reach, or knows nothing of."}
         ledgers:
           type: array

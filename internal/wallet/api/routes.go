@@ -102,6 +102,9 @@ func (s *server) routes() http.Handler {
 
 func (s *server) info(r *request) (any, error) {
 	info, err := askAnyway(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[client.Info]) { done(w.Info(), nil) })
+	if r.token != nil {
+		info.Scopes = r.token.Scopes
+	}
 	info.Ready = info.Ready && s.confirmIfPartnered(r.Context()) == nil
 	return info, err
 }

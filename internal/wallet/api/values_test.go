@@ -136,6 +136,7 @@ func TestTheDocumentHasEveryValueThatTheAPICanSend(t *testing.T) {
 		"AccountChange.action":   source["Action"],
 		"AuditEntry.action":      slices.Concat(source["Action"], source["Deed.Action"]),
 		"TokenRequest.scopes":    source["Scope"],
+		"Info.scopes":            source["Scope"],
 		"NamedToken.state":       source["accounts sets State"],
 	}
 	for place, values := range sent {
