@@ -44,6 +44,8 @@ type conn struct {
 	ctx      context.Context
 	close    context.CancelFunc
 
+	tellsStalls bool
+
 	machine string        // Which of the peer's nodes it is with,
 	rank    atomic.Uint64 // and that one's rank.
 
@@ -89,6 +91,7 @@ func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 	// A ledger's log and streams carry everybody's payments. A replica or a wallet has those of only its own.
 	c.paced = peer.Role != config.Replica || m.role == config.Notary || m.ledger != "" && m.ledger != peer.Ledger
 	c.mayQueue = m.role == config.Connector && peer.Role == config.Replica || m.role == config.Replica && peer.Role == config.Connector
+	c.tellsStalls = m.Stalls && (m.role == config.Replica) != (peer.Role == config.Replica)
 	c.ctx, c.close = context.WithCancel(m.ctx)
 	return c
 }

@@ -47,6 +47,12 @@ const (
 // to the peer again dials again, after a pause that grows with each failure.
 type Down struct{}
 
+// Stalled says that the peer's machine has not acknowledged something in the usual time, so that the link may be cut. A peer that is only slow causes none.
+type Stalled struct{}
+
+// TellsStalls reports whether this system lets a mesh see that.
+const TellsStalls = canPoll
+
 // A Mesh is one member's links. One goroutine owns it, and passes every event to Handle,
 // keeping each peer's in order. A node's shell takes them with Wait and Gather. A simpler owner may read Urgent and Events.
 type Mesh struct {
@@ -58,6 +64,8 @@ type Mesh struct {
 	Socket func(peer string, c syscall.RawConn)
 	// Shortcut, if set before Listen or Send, has the first look at what arrives.
 	Shortcut Shortcut
+	// Stalls, if set before Listen or Send, has Stalled delivered for links between a replica and any other kind of node.
+	Stalls bool
 	// Now, if set before Listen or Send, is the clock by which messages are stamped as they are read.
 	Now func() protocol.Instant
 	// Introduce, if set before Listen or Send, is given a later entry that has come in a handshake. It returns once the directory has that.
@@ -111,6 +119,7 @@ type Event struct {
 	conn     *conn
 	accepted *config.Member
 	ended    bool
+	stalled  bool
 	messages []message
 	weight   int
 	read     protocol.Instant
@@ -264,6 +273,10 @@ func (m *Mesh) handleChange(p *peer, e Event, deliver func(from string, message 
 		m.arriving.Delete(arrival{e.conn.peer, e.conn.second})
 	}
 	switch {
+	case e.stalled:
+		if slices.Contains(p.conns, e.conn) {
+			deliver(p.name, Stalled{})
+		}
 	case e.accepted != nil && !same(e.accepted, m.directory.Load().Member(p.name)):
 		e.conn.close() // The directory changed during its handshake.
 	case e.accepted != nil && p.turnsAway(e.conn):

@@ -74,10 +74,23 @@ func (w *watchdog) checkIfDue(now time.Time) {
 			w.add(now, 2*checkEvery, c)
 		case repeated:
 			w.add(now, checkEvery, c)
+			c.tellStalled()
 		}
 	}
 	clear(conns)
 	w.spare = conns[:0]
+}
+
+// tellStalled never blocks. If there is no room for the news, the next check brings it.
+func (c *conn) tellStalled() {
+	if !c.tellsStalls {
+		return
+	}
+	select {
+	case c.events <- Event{conn: c, stalled: true}:
+		c.mesh.Wake()
+	default:
+	}
 }
 
 // checkDelivery ends a connection that is silent, or whose peer has stopped reading.

@@ -31,6 +31,9 @@ const MaxPadding = 1 << 20
 
 // Detours stands between a core and its links.
 type Detours struct {
+	// ToldOfStalls says that it will be given a link.Stalled for a link that may be cut, and so need seldom ask.
+	ToldOfStalls bool
+
 	core      Core
 	self      *config.Member
 	directory *config.Directory
@@ -74,6 +77,11 @@ func (d *Detours) Step(now protocol.Instant, from string, input any) {
 		return
 	case Strain:
 		d.lag = m.Lag()
+	case link.Stalled:
+		if p := d.path(from); p != nil {
+			p.stalled()
+		}
+		return
 	case *protocol.Relayed:
 		d.relayed(from, m)
 		return

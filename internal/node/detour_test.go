@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/link"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -358,5 +359,37 @@ func TestOneLedgersSeeksUseUpOnlyItsOwnAllowance(t *testing.T) {
 	}
 	if seek("L", 1) != 1 {
 		t.Error("nothing is left for another ledger")
+	}
+}
+
+func TestAPathAtEaseLeavesItToTheKernelToSeeACut(t *testing.T) {
+	stake := &protocol.Request{Body: &protocol.Prepare{Terms: protocol.Terms{Mode: protocol.Universal}, Expiry: 2e15}}
+	for name, c := range map[string]struct {
+		before, after func(*triangle)
+		within        time.Duration
+	}{
+		"the link stalls":   {after: func(w *triangle) { w.nodes["wallet"].Step(w.now, "L/0", link.Stalled{}) }, within: 250 * time.Millisecond},
+		"a proxy hides it":  {within: 2*pingSeldom + minPatience},
+		"money is at stake": {before: func(w *triangle) { w.nodes["wallet"].out.Send("L/0", stake) }, within: pingEvery + 2*minPatience},
+	} {
+		w := newTriangle(t)
+		for _, n := range w.nodes {
+			n.ToldOfStalls = true
+		}
+		if w.run(30*time.Second, "wallet"); w.messages > 3000+22 {
+			t.Fatalf("3,000 messages took %d", w.messages)
+		}
+		if c.before != nil {
+			c.before(w)
+		}
+		w.run(10*time.Second, "wallet")
+		w.cut[pair{"wallet", "L/0"}], w.cut[pair{"L/0", "wallet"}] = true, true
+		heard := w.nodes["L/0"].heard
+		if c.after != nil {
+			c.after(w)
+		}
+		if w.run(c.within, "wallet"); w.nodes["L/0"].heard == heard {
+			t.Errorf("if %s, nothing has gone round the cut in %v", name, c.within)
+		}
 	}
 }

@@ -94,7 +94,8 @@ func (s *Shell) operate(core Core, mesh *link.Mesh) Core {
 		o.Core = s.world.Duty(core, o.Core)
 		s.duty = o.Core
 	}
-	o.Core = WithDetours(s.config, o.Core)
+	detours := WithDetours(s.config, o.Core)
+	o.Core, detours.ToldOfStalls = detours, mesh.Stalls
 	if s.config.Network.Signed != nil {
 		o.Core = WithUpdates(s.config, s.world.Disk, o.Core, o.relink)
 	}

@@ -19,6 +19,7 @@ const (
 	maxBackoff  = 500 * ms
 	dialTimeout = 2 * time.Second
 	keepAlive   = 10 * time.Second // How long an end takes to find that the other has vanished.
+	stall       = 400 * ms         // How long it takes to see that something has not been acknowledged, on average.
 	silence     = 800 * ms         // The same, if it has written something: see link/silence.go.
 )
 
@@ -266,6 +267,11 @@ func (c *conn) watch() {
 		return
 	}
 	c.watched = true
+	c.owner.after(stall, func() {
+		if !c.closed && !c.acknowledged() {
+			c.receive(0, func() { c.owner.detours.Step(c.owner.clock(), c.peer.Name, link.Stalled{}) })
+		}
+	})
 	c.owner.after(silence, func() {
 		c.watched = false
 		if !c.closed && !c.acknowledged() {

@@ -178,10 +178,15 @@ func (p *process) bootToWait() (err error) {
 // wrapped puts round a core what the shell does.
 func (p *process) wrapped(core node.Core) node.Core {
 	if p.station == nil {
-		return node.WithDetours(p.config, core)
+		return toldOfStalls(node.WithDetours(p.config, core))
 	}
 	p.duty = p.station.Begin(p.core, core, p.endSpell)
-	return node.WithDetours(p.as, p.duty)
+	return toldOfStalls(node.WithDetours(p.as, p.duty))
+}
+
+func toldOfStalls(d *node.Detours) node.Core {
+	d.ToldOfStalls = true
+	return d
 }
 
 func (p *process) deposed() {
