@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
@@ -15,8 +16,24 @@ import (
 // changes once in each beat too, and so have no more to send the next ledger. Its own load says little of the network's,
 // so it takes the middle one of the beats that notaries have asked for. That is within the ledger's published bounds, whoever asks.
 
-// distant is a round trip that leaves payments no time to spare. A ledger with such a peer keeps no beat until the network needs its longest.
-const distant = 50 * time.Millisecond
+const (
+	// distant is a round trip that leaves payments no time to spare. A ledger with such a peer keeps no beat until the network needs its longest.
+	distant = 50 * time.Millisecond
+
+	// A sudden load may starve a network before any payment has reached its notaries, who then see no reason for a beat. So a leader
+	// that is under starvedStrain, and has lately had starvedCommands, takes one unasked and tells them. That lasts starvedTicks beyond its strain.
+	starvedStrain   = node.Strain(time.Millisecond)
+	starvedCommands = 8
+	starvedTicks    = 30
+)
+
+// beating is a leader's part in the beat.
+type beating struct {
+	beat     protocol.Beat
+	asked    map[string]time.Duration // By notaries.
+	commands int                      // Of the last few ticks.
+	starved  int                      // For how many more ticks it counts as that.
+}
 
 // phaseOf is that of a ledger's beats and ticks. Were all ledgers in step, a payment would wait a whole beat at each, and not half of one.
 func phaseOf(ledger string) time.Duration {
@@ -35,6 +52,9 @@ func (l *leader) loseBeat(of string) {
 		delete(l.asked, of)
 		l.setBeat()
 	}
+	if l.starved > 0 && slices.Contains(l.asker.Notaries(), of) {
+		l.tellStarved(of)
+	}
 }
 
 // hearBeat takes a member's word of the beat that it wants.
@@ -45,10 +65,28 @@ func (l *leader) hearBeat(from *config.Member, every time.Duration) {
 	}
 }
 
-// tickBeat follows changes of distance, once a second.
+// tickBeat follows the leader's strain, and once a second its distances.
 func (l *leader) tickBeat() {
-	if l.ticks%int(time.Second/TickEvery) == 0 {
-		l.setBeat()
+	was := l.starved > 0
+	if l.starved = max(l.starved-1, 0); l.strain >= starvedStrain && (l.commands >= starvedCommands || was && l.commands > 0) {
+		l.starved = starvedTicks
+	}
+	l.commands = l.commands * 3 / 4
+	if was != (l.starved > 0) {
+		l.tellStarved(l.asker.Notaries()...)
+	} else if l.ticks%int(time.Second/TickEvery) != 0 {
+		return
+	}
+	l.setBeat()
+}
+
+func (l *leader) tellStarved(notaries ...string) {
+	m := new(protocol.Beat)
+	if l.starved > 0 {
+		m.Every = protocol.LongestBeat
+	}
+	for _, name := range notaries {
+		l.out.Send(name, m)
 	}
 }
 
@@ -59,6 +97,9 @@ func (l *leader) setBeat() {
 	}
 	if asked < protocol.LongestLedgerBeat && l.lister.Meter.Farthest() >= distant {
 		asked = 0
+	}
+	if l.starved > 0 && asked < protocol.LongestLedgerBeat/2 { // They ask for that much if batches are full.
+		asked = protocol.LongestLedgerBeat
 	}
 	every := protocol.BeatWithin(cmp.Or(l.setsBeat, asked))
 	if every == l.beat.Every {

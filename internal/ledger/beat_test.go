@@ -9,8 +9,8 @@ import (
 	"example.com/relay/protocol"
 )
 
-// beating returns a ledger with the usual bound on a commit, whose notaries have asked for some beats.
-func beating(t *testing.T, asked ...time.Duration) *cluster {
+// withBeats returns a ledger with the usual bound on a commit, whose notaries have asked for some beats.
+func withBeats(t *testing.T, asked ...time.Duration) *cluster {
 	c := newCluster(t, 3, 0)
 	c.directory.Ledgers[0].CommitMS, c.options.ChunkBytes = 250, 0
 	c.up().pay(1)
@@ -23,7 +23,7 @@ func beating(t *testing.T, asked ...time.Duration) *cluster {
 
 func TestALeaderMakesOneEntryInEachBeat(t *testing.T) {
 	t.Parallel()
-	c := beating(t, protocol.LongestBeat)
+	c := withBeats(t, protocol.LongestBeat)
 	book, wallet := c.leader().replica.book, c.member("wallet")
 	before, longest := book.History().Head().Index, time.Duration(0)
 	for i := range 100 {
@@ -39,7 +39,7 @@ func TestALeaderMakesOneEntryInEachBeat(t *testing.T) {
 
 func TestAClaimDoesNotWaitForTheBeat(t *testing.T) {
 	t.Parallel()
-	c := beating(t, protocol.LongestBeat)
+	c := withBeats(t, protocol.LongestBeat)
 	carol := c.member("carol")
 	carol.ok(&protocol.GetBalance{Account: "carol"})
 	for i := range 10 {
@@ -54,7 +54,7 @@ func TestAClaimDoesNotWaitForTheBeat(t *testing.T) {
 
 func TestWhoSetsALeadersBeat(t *testing.T) {
 	t.Parallel()
-	c := beating(t, time.Hour, 25*ms, 25*ms)
+	c := withBeats(t, time.Hour, 25*ms, 25*ms)
 	leader, wallet := c.leader(), c.member("wallet")
 	wallet.watch(protocol.Watch{}, nil)
 	want := func(why string, every time.Duration) {
@@ -77,4 +77,36 @@ func TestWhoSetsALeadersBeat(t *testing.T) {
 	set.Beat.Duration = 50 * ms
 	c.round(leader, "", node.Reload{Config: set})
 	want("if its operator sets one", 50*ms)
+}
+
+func TestAStarvedLeaderTakesABeatUnasked(t *testing.T) {
+	t.Parallel()
+	c := withBeats(t)
+	wallet, notary := c.member("wallet"), c.member("n0")
+	wallet.watch(protocol.Watch{}, nil)
+	wallet.ok(ours.charter(c.now.Add(time.Hour)))
+	told := func() (every time.Duration) {
+		for _, input := range notary.heard {
+			if m, ok := input.(*protocol.Beat); ok {
+				every = m.Every
+			}
+		}
+		return every
+	}
+	want := func(why string, starved bool) {
+		t.Helper()
+		if c.pass(2 * TickEvery); wallet.client.Beat() > 0 != starved || told() > 0 != starved {
+			t.Errorf("%s, the wallet is told %v, and a notary %v", why, wallet.client.Beat(), told())
+		}
+	}
+	c.round(c.leader(), "", starvedStrain)
+	c.pay(2)
+	want("after a lone payment", false)
+	for i := range 2 * starvedCommands {
+		wallet.do(&protocol.Transfer{Slot: slot("2", i), Payee: "carol", Amount: 1}, nil)
+	}
+	want("under load", true)
+	c.round(c.leader(), "", node.Strain(1))
+	c.pass(time.Duration(starvedTicks) * TickEvery)
+	want("once the strain has passed", false)
 }

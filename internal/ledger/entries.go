@@ -119,7 +119,7 @@ func (l *leader) newEntry(logTime protocol.Instant) *book.Entry {
 func (l *leader) enter(now protocol.Instant, e *book.Entry, commands []*intake.Command) uint64 {
 	index := l.group.Propose(l.writer.Finish(*e))
 	l.proposals = append(l.proposals, proposal{index, now, e, commands})
-	l.paced, l.entered = l.paced.Add(l.entryGap()), now
+	l.paced, l.entered, l.commands = l.paced.Add(l.entryGap()), now, l.commands+len(commands)
 	return index
 }
 

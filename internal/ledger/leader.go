@@ -40,8 +40,7 @@ type leader struct {
 
 	concludeAt int // The tick before which it proposes no further Conclude.
 
-	beat  protocol.Beat
-	asked map[string]time.Duration // The beats that notaries have asked for.
+	beating
 
 	reads     reads
 	service   service

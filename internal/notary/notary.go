@@ -206,6 +206,9 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		if s := n.seat(m.Committee); s != nil && n.network.Is(from, config.Replica) {
 			s.relay.Missed(n.clock, n.network.Member(from).Ledger, m.Carrier)
 		}
+	case *protocol.Beat:
+		n.ledgers.Hear(from, m)
+		n.rounds.Starved = n.ledgers.Starved()
 	case *protocol.Arrivals:
 		n.credit.Grant(from, m)
 	case node.Queued:
@@ -256,6 +259,7 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 	if chores {
 		n.nextChores = n.clock.Add(choreEvery)
 		n.wakeAt(n.nextChores)
+		n.rounds.Starved = n.ledgers.Starved()
 		n.callRoll()
 		n.confirmDirectory()
 		n.expirePledges()

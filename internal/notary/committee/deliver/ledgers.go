@@ -20,8 +20,9 @@ type Ledgers struct {
 }
 
 type leader struct {
-	name string
-	term uint64
+	name    string
+	term    uint64
+	starved bool
 }
 
 // Watch takes a replica's word that it leads.
@@ -30,8 +31,26 @@ func (l *Ledgers) Watch(from string, term uint64) {
 		l.leaders, l.known = map[string]leader{}, map[string]bool{}
 	}
 	if m := l.Network.Member(from); m != nil && m.Role == config.Replica && term >= l.leaders[m.Ledger].term {
-		l.leaders[m.Ledger], l.known[m.Ledger] = leader{from, term}, true
+		l.leaders[m.Ledger], l.known[m.Ledger] = leader{name: from, term: term, starved: l.leaders[m.Ledger].starved && l.leaders[m.Ledger].name == from}, true
 	}
+}
+
+// Hear takes a leader's word of the beat that it wants. It wants one only while it is short of CPU.
+func (l *Ledgers) Hear(from string, beat *protocol.Beat) {
+	if m := l.Network.Member(from); m != nil && l.leaders[m.Ledger].name == from {
+		l.leaders[m.Ledger] = leader{from, l.leaders[m.Ledger].term, beat.Every > 0}
+	}
+}
+
+// Starved reports whether a quarter of the leaders are. Fewer may be one slow machine, which must not slow everybody.
+func (l *Ledgers) Starved() bool {
+	starved := 0
+	for _, leader := range l.leaders {
+		if leader.starved {
+			starved++
+		}
+	}
+	return starved > 0 && 4*starved >= len(l.leaders)
 }
 
 // Down is for when a link has ended.

@@ -108,7 +108,7 @@ func (o *Observer) Submit(now Time, from string, m *protocol.Submit, fast bool) 
 		sources: []Source{{from, Answers}}, at: o.member.Unread.arrival(m, now.Wall), queued: now.Wall,
 	}
 	answers, uniform := batch.Of(m)
-	o.member.Rounds.submitted(len(m.Responses))
+	o.member.Rounds.submitted(now.Steady, len(m.Responses))
 	b.Answers, b.signed = answers, answers.Check() // Only the root that the member has computed itself is ever checked, or voted for.
 	if uniform {
 		o.member.Batches.Add(answers)
@@ -369,8 +369,8 @@ func (o *Observer) nextInquiry(now Time, round bool) *inquiry {
 	}
 	full := q.weight >= MaxChecks
 	o.pressed, o.behind = o.pressed && full, round && full // After a full job the next follows at once.
-	if round {
-		o.member.Rounds.took(now.Steady, len(q.submissions))
+	if round && len(q.submissions) > 0 {
+		o.member.Rounds.taken = true
 	}
 	q.doubts = o.member.Verified.Doubt(q.checks)
 	return q

@@ -16,10 +16,9 @@ const (
 	// each strainStep by which the notary waits for a CPU counts its rate once more, up to mostStrained times.
 	strainStep   = 250 * time.Microsecond
 	mostStrained = 16
-	// fullSubmit is so many answers from one wallet that a longer wait for more would save next to nothing.
-	fullSubmit = 512
-	// Beyond ledgers' longest beat only answers wait longer. That saves a seventh of a sparse network's work, and little once a wallet has so many.
-	sparseSubmit = 48
+	// Once wallets have fullSubmit answers at a time, a longer wait saves little, and the bursts that it makes cost more. The beat then shortens again, as far as denseBeat.
+	fullSubmit = 32
+	denseBeat  = protocol.LongestLedgerBeat / 2
 	// The rate is judged after sampleTime, or as soon as there are answers enough, so that a sudden load has its beat at once.
 	sampleTime    = 500 * time.Millisecond
 	sampleAnswers = 200
@@ -34,6 +33,9 @@ const (
 // Rounds says when a notary next checks the answers that have come. A round costs it a sync and a write to each
 // ledger, and for each seat a signature that every other member and ledger checks. All its seats use one, and so share those.
 type Rounds struct {
+	// Starved says that many ledgers are short of CPU. The few payments that then arrive say nothing of the load.
+	Starved bool
+
 	every time.Duration
 	since protocol.Instant // When the first answer began to wait. Zero if none has.
 	taken bool             // Some seat has had its round, and the others are yet to.
@@ -63,20 +65,13 @@ func (r *Rounds) next(now protocol.Instant) protocol.Instant {
 	return protocol.Beat{Every: gap, Phase: gap * 4 / 5}.Next(r.since)
 }
 
-// submitted counts the times that wallets have sent what they had. One that has more than fits in a Submit ends with one that is not full.
-func (r *Rounds) submitted(answers int) {
-	if answers < protocol.MaxAnswers {
-		r.submits++
+// submitted counts a Submit's answers, and the times that wallets have sent what they had. One that has more than fits in a Submit ends with one that is not full.
+func (r *Rounds) submitted(steady protocol.Instant, answers int) {
+	if r.answers == 0 && r.every == 0 {
+		r.began = steady // The quiet before a sudden load says nothing of it.
 	}
-}
-
-// took counts the answers that a seat has found to check in a round.
-func (r *Rounds) took(steady protocol.Instant, answers int) {
-	if answers > 0 {
-		if r.answers == 0 && r.every == 0 {
-			r.began = steady // The quiet before a sudden load says nothing of it.
-		}
-		r.taken, r.answers = true, r.answers+answers
+	if r.answers += answers; answers < protocol.MaxAnswers {
+		r.submits++
 	}
 }
 
@@ -89,10 +84,14 @@ func (r *Rounds) End(steady protocol.Instant, set time.Duration) (changed bool) 
 	switch {
 	case set != 0:
 		r.every = protocol.BeatWithin(set)
-	case lasted >= sampleTime || r.answers >= sampleAnswers && lasted >= max(was, leastSample):
-		switch wanted := r.wanted(lasted); {
+	case r.Starved && was < denseBeat:
+		r.every, r.needed, r.sample = protocol.LongestLedgerBeat, steady, sample{began: steady}
+	case lasted >= sampleTime || r.answers >= sampleAnswers && lasted >= max(2*was, leastSample):
+		switch wanted, enough := r.wanted(lasted), r.enough(); {
+		case 4*enough < 3*was:
+			r.every = was / 2
 		case 4*wanted >= 3*was:
-			r.every, r.needed = max(was, protocol.BeatWithin(wanted)), steady
+			r.every, r.needed = max(was, protocol.BeatWithin(min(wanted, enough))), steady
 		case steady.Sub(r.needed) < easeAfter:
 		case wanted < was/mostStrained:
 			r.every, r.needed = protocol.BeatWithin(wanted), steady
@@ -104,16 +103,19 @@ func (r *Rounds) End(steady protocol.Instant, set time.Duration) (changed bool) 
 	return r.every != was
 }
 
-// wanted is the beat that a sample calls for.
+// wanted is the beat that the load calls for.
 func (r *Rounds) wanted(lasted time.Duration) time.Duration {
+	if r.Starved {
+		return protocol.LongestBeat
+	}
 	perSecond := float64(r.answers) / lasted.Seconds()
-	wanted := time.Duration(float64(protocol.LongestLedgerBeat)*perSecond/busyRate) * min(max(r.strain/strainStep, 1), mostStrained)
-	if r.answers == 0 {
-		return 0
+	return time.Duration(float64(protocol.LongestLedgerBeat)*perSecond/busyRate) * min(max(r.strain/strainStep, 1), mostStrained)
+}
+
+// enough is the beat in which wallets would gather fullSubmit answers each. That shows only once they keep one.
+func (r *Rounds) enough() time.Duration {
+	if r.every < denseBeat || r.answers == 0 {
+		return max(r.every, protocol.LongestLedgerBeat)
 	}
-	each := r.every * time.Duration(r.submits) / time.Duration(r.answers) // How long a wallet takes to gather one.
-	if r.answers > r.submits*fullSubmit/2 {
-		return min(wanted, each*fullSubmit)
-	}
-	return min(wanted, max(each*sparseSubmit, protocol.LongestLedgerBeat))
+	return max(r.every*time.Duration(fullSubmit*r.submits)/time.Duration(r.answers), denseBeat)
 }

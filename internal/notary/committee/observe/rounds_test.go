@@ -21,12 +21,11 @@ type traffic struct {
 func (w *traffic) run(perSecond float64, wallets int, d time.Duration) time.Duration {
 	for end := w.now.Add(d); w.now < end; w.now = w.now.Add(125 * time.Microsecond) {
 		if w.waiting += perSecond / 8000; w.Beat().Next(w.now) == w.now && w.waiting >= 1 {
-			for range min(wallets, int(w.waiting)) {
-				for each := int(w.waiting) / wallets; each >= 0; each -= protocol.MaxAnswers {
-					w.submitted(min(each, protocol.MaxAnswers))
+			for wallet := range min(wallets, int(w.waiting)) {
+				for left := (int(w.waiting) + wallets - 1 - wallet) / wallets; left > 0; left -= protocol.MaxAnswers {
+					w.submitted(w.now, min(left, protocol.MaxAnswers))
 				}
 			}
-			w.took(w.now, int(w.waiting))
 			w.waiting -= float64(int(w.waiting))
 		}
 		w.End(w.now, w.set)
@@ -35,7 +34,7 @@ func (w *traffic) run(perSecond float64, wallets int, d time.Duration) time.Dura
 }
 
 func TestTheBeatFollowsTheRate(t *testing.T) {
-	for perHour, want := range map[float64]time.Duration{14_400: 0, 2e6: 25 * ms, 5e6: 50 * ms, 10e6: 100 * ms, 20e6: 200 * ms, 100e6: 100 * ms} {
+	for perHour, want := range map[float64]time.Duration{14_400: 0, 2e6: 25 * ms, 5e6: 50 * ms, 10e6: 100 * ms, 20e6: 200 * ms, 40e6: 100 * ms, 100e6: 50 * ms} {
 		w := &traffic{now: 1e15}
 		w.run(0, 40, time.Second)
 		for range 10 {
@@ -62,7 +61,7 @@ func TestTheBeatGrowsAtOnceAndOutlastsALull(t *testing.T) {
 
 func TestBatchesThatAreFullNeedNoLongBeat(t *testing.T) {
 	w := &traffic{now: 1e15}
-	if got := w.run(20_000, 1, 10*time.Second); got != 25*ms {
+	if got := w.run(20_000, 1, 10*time.Second); got != denseBeat {
 		t.Errorf("one busy wallet has a beat of %v", got)
 	}
 }
@@ -88,5 +87,17 @@ func TestAStarvedNetworkKeepsItsBeatThoughItPassesFewerPayments(t *testing.T) {
 	w.Strain(2 * ms)
 	if got := w.run(4, 40, 20*time.Second); got != 0 {
 		t.Errorf("lone payments wait for a beat of %v", got)
+	}
+}
+
+func TestStarvedLedgersGetABeatThoughFewPaymentsArrive(t *testing.T) {
+	w := &traffic{now: 1e15}
+	w.run(20, 40, time.Second)
+	w.Starved = true
+	if soon, later := w.run(20, 40, ms), w.run(20, 40, 10*time.Second); soon != protocol.LongestLedgerBeat || later != protocol.LongestBeat {
+		t.Errorf("the beat is %v, and then %v", soon, later)
+	}
+	if got := w.run(30_000, 40, time.Second); got != denseBeat {
+		t.Errorf("with full batches it is %v", got)
 	}
 }
