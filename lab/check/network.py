@@ -134,6 +134,8 @@ class Network:
                 path.write_text(path.read_text().replace("\n[wallet]\n", "\n[wallet]\nlink_to_all = 1\n"))
             if horizon and re.search(r"^\[(ledger|notary)\]", path.read_text(), re.M):
                 path.write_text(f"horizon = '{horizon}s'\n" + path.read_text())
+            if (beat := os.environ.get("RELAY_CHECK_BEAT")) and re.search(r"^\[(ledger|notary)\]", path.read_text(), re.M):
+                path.write_text(f"beat = '{beat}'\n" + path.read_text())
             path.write_text(path.read_text().replace("listen = ':", "listen = '127.0.0.1:").replace("127.0.0.1", subnet + ".0.1"))
         record["directory"] = read_directory((self.folder / "directory.json").read_text().replace("127.0.0.1", subnet + ".0.1"))
         self.nodes = [Node(m, self.folder) for m in record["directory"]["members"] if "address" in m]
