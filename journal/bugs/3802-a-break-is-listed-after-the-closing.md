@@ -10,5 +10,5 @@
 
 **The fix.** Once the halt has ended, no account is closed until every connector has finished and every other ledger's wallet has checked. The refusal names those that have not, and the operator can waive them. A wallet that joins later and never runs needs that waiver too.
 
-**What it does not cover.** A waiver accepts this risk, as it does others. A closing during the halt does not wait. The halt ends only when lost closings have been repeated, and two restored ledgers' wallets could each wait for the other's. Such a closing is [limit 2597](2597-a-lost-reopening.md), and the guide says to let the members finish first.
+**What it does not cover.** A waiver accepts this risk, as it does others. A closing during the halt does not wait. The halt ends only when lost closings have been repeated, and two restored ledgers' wallets could each wait for the other's. What follows such a closing is [bug 3970](3970-a-closing-during-the-halt.md), and the guide says to let the members finish first.
 The ledger could instead remember each account that has been closed since its restore, and pay late breaks to the provider. That would cover both, and needs new state in the book and a command for pooled closings. It has not been built.

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -110,5 +111,34 @@ func TestABreakOfAPooledAccountDoesNotPayItsNextHolder(t *testing.T) {
 	url, _, _ := l.Local.API("A")
 	if history, err := client.New(url, token).History(t.Context(), "A:2541", 0); err != nil || len(history.Events) > 0 {
 		t.Errorf("the next holder is shown %d of the last one's payments (%v)", len(history.Events), err)
+	}
+}
+
+// No closing is lost: the account changes hands after the restore, while the provider has yet to end the halt.
+func TestABreakDoesNotPayTheHolderThatCameDuringTheHalt(t *testing.T) {
+	bugs.Open(t, 3970, bugs.Always)
+	l := newLettings(t)
+	l.loseGift("B/wallet")
+	l.Eventually("the ledger", func() bool { return l.breaks().Open })
+	l.bank.gone.Store(true)
+	var result client.ChangeResult
+	var err error
+	l.Eventually("an answer to the closing", func() bool {
+		result, err = l.Wallet("A").ChangeAccounts(t.Context(), client.AccountChange{Action: client.Close, Accounts: []string{"A:2541"}, Key: "left"})
+		return err == nil || strings.Contains(err.Error(), "B/wallet")
+	})
+	if err != nil || len(result.Refused) > 0 {
+		return
+	}
+	l.bank.gone.Store(false)
+	l.LiftHalt("A")
+	l.Start("B/wallet")
+	l.Eventually("the break", func() bool { return len(l.breaks().Breaks) == 1 })
+	owed, before := l.breaks().Breaks[0], l.a.Account("2541").Balance
+	l.FundSuspense("A", owed.Amount)
+	l.Operate("A", &protocol.Settle{Break: owed.ID()})
+	l.agree(l.a, "A", nil)
+	if after := l.a.Account("2541").Balance; after != before {
+		t.Errorf("the next holder is paid %d of the last one's", after-before)
 	}
 }
