@@ -102,27 +102,6 @@ func (m *Market) redrawSite(ledger string) {
 	m.drawing++
 }
 
-// A course is what is known of an edge beyond its price. It spares each payment a dozen look-ups by name.
-type course struct {
-	drawing  uint64 // Of the atlas, when the next two were worked out.
-	to       *site
-	crossing time.Duration
-	// Those of its connector and of the ledger that it leaves. Each is nil until it is needed.
-	connector, from *timing
-}
-
-func (m *Market) courseOf(e *Edge) *course {
-	c, _ := e.Memo.(*course)
-	if c == nil {
-		c = new(course)
-		e.Memo = c
-	}
-	if c.to == nil || c.drawing != m.drawing {
-		c.drawing, c.to, c.crossing = m.drawing, m.site(e.Pair.To), m.crossing(e.Connector.Name, &e.Pair)
-	}
-	return c
-}
-
 // reach is the delay from a site's wallet to another's ledger. If it does not measure that one's wallet, the way by a notary that both measure is no shorter.
 func (s *site) reach(other *site) time.Duration {
 	if d, measured := s.wallet.peers[other.walletName]; measured {

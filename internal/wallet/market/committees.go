@@ -52,7 +52,7 @@ func (m *Market) running() []running {
 	if m.ordered == nil {
 		for _, id := range slices.SortedFunc(maps.Keys(m.charters), protocol.CommitteeID.Compare) {
 			if c := m.charters[id]; !m.config.Network.Compromised(c) && !m.ended(&c.Committee) {
-				m.ordered = append(m.ordered, running{c, m.membersOf(&c.Committee), slices.ContainsFunc(c.Committee.Members, m.rekeyed)})
+				m.ordered = append(m.ordered, running{id, c, m.membersOf(&c.Committee), slices.ContainsFunc(c.Committee.Members, m.rekeyed)})
 			}
 		}
 	}
@@ -109,7 +109,10 @@ func (m *Market) Trusts(terms *protocol.Terms) bool {
 
 // Show sends a charter to a peer, unless it has had it on this link.
 func (m *Market) Show(to *Peer, id protocol.CommitteeID, c *protocol.Charter) {
-	if c != nil && to.shown[id] < c.Until {
+	if c == nil || c == to.lastShown {
+		return
+	}
+	if to.lastShown = c; to.shown[id] < c.Until {
 		to.shown[id] = c.Until
 		m.out.Send(to.Name, c)
 	}

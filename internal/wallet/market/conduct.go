@@ -136,10 +136,10 @@ func (m *Market) Dependable(e *Edge, sender string) bool {
 type Carriage struct{ Prepared, Settled protocol.Instant }
 
 // Carried notes one.
-func (m *Market) Carried(hops []protocol.Hop, paid Carriage) {
-	for i := 1; i < len(hops); i++ {
-		if c := m.peers[hops[i-1].Payee]; c != nil && m.joins(&protocol.Pair{From: hops[i-1].Ledger, To: hops[i].Ledger}) {
-			c.open(hops[i-1].Ledger).carried, c.open(hops[i].Ledger).carried = paid, paid
+func (m *Market) Carried(plan *Plan, hops []protocol.Hop, paid Carriage) {
+	for i := range len(hops) - 1 {
+		if c, in, out := m.carrier(plan, hops, i); c != nil {
+			in.carried, out.carried = paid, paid
 			c.alive, c.tried = max(c.alive, m.now.Add(paid.Prepared.Sub(paid.Settled))), 0
 			c.goodwill = min(c.goodwill+1, mostOverruns*paymentsForOverrun)
 		}

@@ -46,7 +46,7 @@ func (m *Market) estimate(p *Plan, mode protocol.Mode) {
 	d.load = m.timings.load
 	d.Escrow = append(d.Escrow, home.toWallet+home.commit)
 	for i, e := range p.Edges {
-		d.Escrow = append(d.Escrow, d.Escrow[i]+m.courseOf(e).crossing)
+		d.Escrow = append(d.Escrow, d.Escrow[i]+m.drawn(e).crossing)
 	}
 	locked := d.Escrow[len(p.Edges)] + p.last().toWallet
 	d.Locked = [...]time.Duration{locked, locked, locked}

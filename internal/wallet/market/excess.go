@@ -46,12 +46,13 @@ func (p *Plan) has(who party) bool {
 
 // timings are how much longer than their estimates our payments have taken.
 type timings struct {
-	parties map[party]*timing
-	latest  [mostTimed]timed // Whoever was on them, in a ring.
-	count   int
-	load    time.Duration     // A moving average of the excess, in which no one payment counts for much.
-	lapse   protocol.Instant  // When the next charge ends, or zero.
-	charged map[party]*timing // Those that have one.
+	parties   map[party]*timing
+	latest    [mostTimed]timed // Whoever was on them, in a ring.
+	count     int
+	load      time.Duration     // A moving average of the excess, in which no one payment counts for much.
+	lapse     protocol.Instant  // When the next charge ends, or zero.
+	charged   map[party]*timing // Those that have one.
+	recharges uint64            // Counts changes to that.
 }
 
 type timed struct {
@@ -78,7 +79,7 @@ func (m *Market) Timed(p *Plan, how Locking, sender string, took time.Duration) 
 	t.count++
 	t.load += (min(max(excess, 0), mostLoad) - t.load) / mostTimed
 	for i, e := range p.Edges {
-		c := m.courseOf(e)
+		c := courseOf(e)
 		m.timeParty(&c.connector, party{connector: e.Connector.Name}, timed{p, excess})
 		if i > 0 {
 			m.timeParty(&c.from, party{ledger: e.Pair.From}, timed{p, excess})
@@ -173,7 +174,7 @@ func (t *timings) usualWithout(who party) time.Duration {
 // recharge ends the charges that have run out, and has routes found by the rest.
 func (m *Market) recharge() {
 	t := &m.timings
-	t.lapse, t.charged = 0, map[party]*timing{}
+	t.lapse, t.charged, t.recharges = 0, map[party]*timing{}, t.recharges+1
 	for who, r := range t.parties {
 		switch {
 		case r.charge == 0:
@@ -193,8 +194,9 @@ func (m *Market) charging() bool {
 	return m.timings.lapse != 0
 }
 
-func (t *timings) chargeOf(who party, destination string) time.Duration {
-	if r := t.charged[who]; r != nil && (r.only == "" || r.only == destination) {
+// chargeTo is zero if there is no timing.
+func (r *timing) chargeTo(destination string) time.Duration {
+	if r != nil && (r.only == "" || r.only == destination) {
 		return r.charge
 	}
 	return 0

@@ -89,7 +89,7 @@ func (m *Market) readListing(p *Peer) bool {
 			m.reprice(p) // As hearsay it may have been waiting to be routed by.
 		}
 		p.firstHand, p.pledge = p.watched, p.nextPledge
-		clear(p.shown) // It may have dropped a charter that it now trusts.
+		p.forgetShown() // It may have dropped a charter that it now trusts.
 	}
 	return true
 }

@@ -83,7 +83,7 @@ func (m *Market) Step(p *Peer, input any) {
 	p.hear(m.now) // After a Down it is asked anyway, until it has told its room again.
 	switch msg := input.(type) {
 	case node.Down:
-		clear(p.shown)
+		p.forgetShown()
 		p.forgetRooms()
 		m.unwatched(p)
 		m.watch(p)

@@ -111,39 +111,39 @@ func Pledged(e *Edge) (protocol.SealedPrice, bool) {
 // peakTime is how long we take a connector's money to be only in other payments, and so about to come free.
 const peakTime = 30 * time.Second
 
-// MayHold reports whether a connector may have an amount to pay out. It tells its room rounded down to a power of two.
-func (o *outlook) MayHold(now protocol.Instant, ledger string, amount protocol.Amount) bool {
-	a := o.account(ledger)
-	return a == nil || !a.told || a.Paused || amount/2 < a.Room.Room || now < a.peak.until && amount/2 < a.peak.amount
+// MayHold reports whether an edge's connector may have an amount to pay out. It tells its room rounded down to a power of two.
+func MayHold(now protocol.Instant, e *Edge, amount protocol.Amount) bool {
+	a := courseOf(e).out
+	return !a.told || a.Paused || amount/2 < a.Room.Room || now < a.peak.until && amount/2 < a.peak.amount
 }
 
 // WithinLimits reports whether an edge may pay out an amount, by its pair's largest payment and by what its connector has said of its ceiling.
 func WithinLimits(e *Edge, out protocol.Amount) bool {
-	if a := e.Connector.account(e.Pair.From); a != nil && a.told && a.Excess != 0 {
+	if a := courseOf(e).in; a.told && a.Excess != 0 {
 		if in, _ := e.Pair.Price(out); in >= a.Excess {
 			return false
 		}
 	}
-	return out <= e.Connector.binding().Largest(&e.Pair)
+	return out <= largest(e)
 }
 
 // HasRoom reports whether an edge can take a payment now, however its connector has rounded what it says. WithinLimits and MayHold give it the benefit of that doubt.
 func HasRoom(e *Edge, out protocol.Amount) bool {
 	in, _ := e.Pair.Price(out)
-	from, to := e.Connector.account(e.Pair.From), e.Connector.account(e.Pair.To)
-	return (from == nil || !from.told || from.Excess == 0 || in <= from.Excess/2) && (to == nil || !to.told || to.fits(out, false))
+	from, to := courseOf(e).in, courseOf(e).out
+	return (!from.told || from.Excess == 0 || in <= from.Excess/2) && (!to.told || to.fits(out, false))
 }
 
 // WithinCap is HasRoom for what a connector will risk in a mode.
 func WithinCap(e *Edge, mode protocol.Mode, out protocol.Amount) bool {
-	to := e.Connector.account(e.Pair.To)
-	return mode != protocol.Universal || to == nil || !to.told || to.Capped == 0 || out <= to.Capped/2
+	to := courseOf(e).out
+	return mode != protocol.Universal || !to.told || to.Capped == 0 || out <= to.Capped/2
 }
 
 // SurelyFits reports whether a connector has told us of the room for a payment in a mode.
 func SurelyFits(e *Edge, mode protocol.Mode, out protocol.Amount) bool {
-	to := e.Connector.account(e.Pair.To)
-	return to != nil && to.told && HasRoom(e, out) && WithinCap(e, mode, out)
+	to := courseOf(e).out
+	return to.told && HasRoom(e, out) && WithinCap(e, mode, out)
 }
 
 // A Spending is the part of our line at a connector that an attempt takes.
@@ -152,16 +152,29 @@ type Spending struct {
 	amount  protocol.Amount
 }
 
-// Spend begins those of a route, one for each connector.
-func (m *Market) Spend(hops []protocol.Hop, into []Spending) {
+// Spend begins those of a route, one for each connector. The plan may be nil, or that of other hops.
+func (m *Market) Spend(plan *Plan, hops []protocol.Hop, into []Spending) {
 	for i := range min(len(hops)-1, len(into)) {
-		if c, out := m.peers[hops[i].Payee], &hops[i+1]; c != nil {
+		if c, _, a := m.carrier(plan, hops, i); c != nil {
 			c.try(m.now)
-			a := c.open(out.Ledger)
-			into[i] = Spending{a, min(out.Amount, mostSpent-a.spent)}
+			into[i] = Spending{a, min(hops[i+1].Amount, mostSpent-a.spent)}
 			a.spent += into[i].amount
 		}
 	}
+}
+
+// carrier returns the connector that a hop pays and its two accounts, or nils if it or either ledger has left the directory.
+func (m *Market) carrier(plan *Plan, hops []protocol.Hop, i int) (c *Peer, in, out *account) {
+	pair := protocol.Pair{From: hops[i].Ledger, To: hops[i+1].Ledger}
+	if plan != nil && i < len(plan.Edges) {
+		if e := plan.Edges[i]; e.Connector.Name == hops[i].Payee && e.Pair.From == pair.From && e.Pair.To == pair.To {
+			return e.Connector, courseOf(e).in, courseOf(e).out
+		}
+	}
+	if c = m.peers[hops[i].Payee]; c == nil || !m.joins(&pair) {
+		return nil, nil, nil
+	}
+	return c, c.open(pair.From), c.open(pair.To)
 }
 
 // mostSpent is beyond any line, and leaves room to add a payment.
@@ -175,9 +188,10 @@ func (s *Spending) End() {
 	}
 }
 
-// Sure reports whether we can expect a connector to pay out an amount without being asked first.
-func (o *outlook) Sure(now protocol.Instant, ledger string, amount protocol.Amount, prompt bool) bool {
-	return !o.Doubted(now) && o.Fits(ledger, amount, prompt)
+// Sure reports whether we can expect an edge's connector to pay out an amount without being asked first.
+func Sure(now protocol.Instant, e *Edge, amount protocol.Amount, prompt bool) bool {
+	a := courseOf(e).out
+	return !e.Connector.Doubted(now) && a.told && a.fits(amount, prompt)
 }
 
 // Fits reports whether we could, if it were taken at its word.
@@ -187,9 +201,9 @@ func (o *outlook) Fits(ledger string, amount protocol.Amount, prompt bool) bool 
 }
 
 // Crowds reports whether an ordinary payment would take us near the end of our line at a connector. One that is large is worth a question.
-func (o *outlook) Crowds(ledger string, amount protocol.Amount, prompt bool) bool {
-	a := o.account(ledger)
-	return a != nil && a.told && a.small(amount) && amount+a.spent > a.line(amount, prompt)/3*2
+func Crowds(e *Edge, amount protocol.Amount, prompt bool) bool {
+	a := courseOf(e).out
+	return a.told && a.small(amount) && amount+a.spent > a.line(amount, prompt)/3*2
 }
 
 func (a *account) small(amount protocol.Amount) bool { return amount <= a.Room.Room/protocol.Lightness }

@@ -33,13 +33,15 @@ type Peer struct {
 	club      route.Club
 	sought    int                                       // For how many reviews our sources have been asked for its listing.
 	shown     map[protocol.CommitteeID]protocol.Instant // The charters sent on this link.
+	lastShown *protocol.Charter
 
-	rooms    map[Lane]room
-	offences                     // On all its pairs,
-	between  map[span]*offences  // and on those between two ledgers.
-	crowded  map[*Peer]*offences // Its escrows that ledgers have refused, by payee.
-	excused  penalty             // When a ledger's break last excused it.
-	trip     trip
+	rooms      map[Lane]room
+	roomsUntil protocol.Instant    // When the last of those ends.
+	offences                       // On all its pairs,
+	between    map[span]*offences  // and on those between two ledgers.
+	crowded    map[*Peer]*offences // Its escrows that ledgers have refused, by payee.
+	excused    penalty             // When a ledger's break last excused it.
+	trip       trip
 	conduct
 	outlook
 	pulse
@@ -79,13 +81,18 @@ func (p *Peer) Asleep() bool { return !p.watched && p.Reachable() }
 // Lost reports whether it has no link, though we have tried for one.
 func (p *Peer) Lost() bool { return p.lost }
 
-// Promising reports whether the connector has room, as far as we know.
-func (p *Peer) Promising(now protocol.Instant, l Lane, out protocol.Amount) bool {
+func (p *Peer) forgetShown() {
+	clear(p.shown)
+	p.lastShown = nil
+}
+
+// Promising reports whether an edge's connector has room, as far as we know. The lane is on the edge's far ledger.
+func Promising(now protocol.Instant, e *Edge, l Lane, out protocol.Amount) bool {
 	fits := func(r room) bool { return now >= r.until || out <= r.amount }
-	if a := p.account(l.Ledger); a != nil && (!fits(a.heeded) || a.told && 2*a.Room.Room <= out) { // It rounds down to a power of two.
+	if a := courseOf(e).out; !fits(a.heeded) || a.told && 2*a.Room.Room <= out { // It rounds down to a power of two.
 		return false
 	}
-	return len(p.rooms) == 0 || fits(p.rooms[l])
+	return now >= e.Connector.roomsUntil || fits(e.Connector.rooms[l])
 }
 
 // Heed notes how much room a connector has. A refusal of one customer steers
@@ -93,7 +100,7 @@ func (p *Peer) Promising(now protocol.Instant, l Lane, out protocol.Amount) bool
 func (p *Peer) Heed(now protocol.Instant, l Lane, msg *protocol.Answer) {
 	p.open(l.Ledger).heeded = room{msg.Room, now.Add(roomTime)}
 	if msg.Share < msg.Room {
-		p.rooms[l] = room{msg.Share, now.Add(roomTime)}
+		p.rooms[l], p.roomsUntil = room{msg.Share, now.Add(roomTime)}, now.Add(roomTime)
 	} else {
 		delete(p.rooms, l)
 	}

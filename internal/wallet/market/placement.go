@@ -36,6 +36,7 @@ const (
 
 // A running committee is a charter in terms of our trust.
 type running struct {
+	id         protocol.CommitteeID
 	charter    *protocol.Charter
 	members    route.Club
 	superseded bool // A member has a newer key.

@@ -51,6 +51,19 @@ type Plan struct {
 	charge  time.Duration // On its parties, for excess delay.
 }
 
+// Committee is the ID of a plan's, or zero.
+func (m *Market) Committee(p *Plan) protocol.CommitteeID {
+	if p.Charter == nil {
+		return protocol.CommitteeID{}
+	}
+	for _, c := range m.running() {
+		if c.charter == p.Charter {
+			return c.id
+		}
+	}
+	return p.Charter.Committee.ID()
+}
+
 // Price settles an order's mode and finds its best route by prices, delays and trust
 // alone. Who is up or has money just now plays no part, so that the mode of a
 // payment between ledgers is the mode of its quote.
@@ -208,9 +221,7 @@ func (s *search) best(club *route.Club, committees []running) *Plan {
 	q.Club = club
 	if s.charging() {
 		t, to := &s.timings, q.To
-		q.Charge = func(e *Edge) time.Duration {
-			return t.chargeOf(party{connector: e.Connector.Name}, to) + t.chargeOf(party{ledger: e.Pair.To}, to)
-		}
+		q.Charge = func(e *Edge) time.Duration { return t.chargeOn(e, to) }
 	}
 	graph := s.graph()
 	r := graph.Cheapest(q)
@@ -253,11 +264,13 @@ func (s *search) plan(r *path, committees []running) *Plan {
 	p.path, p.Receiver, p.trusted = r, s.receiver, s.withUs(s.receiver)
 	p.sites, p.Delay.Escrow = append(whole.sites[:0], s.site(s.home.ID)), whole.escrow[:0]
 	for _, e := range r.Edges {
-		p.trusted, p.sites = p.trusted.Join(e.Club), append(p.sites, s.courseOf(e).to)
+		p.trusted, p.sites = p.trusted.Join(e.Club), append(p.sites, s.drawn(e).to)
 	}
 	if s.charging() {
-		for who := range p.parties {
-			p.charge += s.timings.chargeOf(who, s.query.To)
+		for i, e := range r.Edges {
+			if p.charge += s.timings.chargeOn(e, s.query.To); i == len(r.Edges)-1 { // The last ledger is no party.
+				p.charge -= courseOf(e).charged[1].chargeTo(s.query.To)
+			}
 		}
 	}
 	s.estimate(p, s.mode)

@@ -92,9 +92,9 @@ func (s *Sender) filter(p *payment, least prospect) market.Filter {
 		case least == reliable:
 			return true
 		case least == quotable:
-			return market.WithinLimits(e, out) && c.MayHold(s.now, e.Pair.To, out)
+			return market.WithinLimits(e, out) && market.MayHold(s.now, e, out)
 		}
-		return market.WithinLimits(e, out) && c.Promising(s.now, p.lane(e.Pair.To), out)
+		return market.WithinLimits(e, out) && market.Promising(s.now, e, p.lane(e.Pair.To), out)
 	}
 }
 

@@ -29,7 +29,7 @@ func TestOnlyAFewOverrunsAreExcused(t *testing.T) {
 	connector, p := c.Market.Peer("honest"), c.order("k", 10, 10*time.Second)
 	for carried, want := range map[int]int{0: 0, 64: 2, 32_000: 32} {
 		for range carried {
-			c.Market.Carried(p.Hops, market.Carriage{})
+			c.Market.Carried(p.plan, p.Hops, market.Carriage{})
 		}
 		excused := 0
 		for !connector.Overrun(protocol.PriceTooLow) && connector.Overrun(protocol.OverLimit) {

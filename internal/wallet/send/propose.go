@@ -184,12 +184,9 @@ func (s *Sender) draft(p *payment, plan *market.Plan) (protocol.Details, protoco
 	details := s.details(&p.note)
 	details.Amount = plan.Delivers()
 	p.Grant = plan.Receiver.SigningGrant(p.Deadline)
-	terms := protocol.Terms{Mode: p.Mode, Deadline: p.Deadline, Receiver: p.Grant.Key, Details: details.Digest(), Prompt: p.prompt}
+	terms := protocol.Terms{Mode: p.Mode, Committee: s.market.Committee(plan), Deadline: p.Deadline, Receiver: p.Grant.Key, Details: details.Digest(), Prompt: p.prompt}
 	if annex, _ := s.scribe.Annex(&p.note); annex != nil {
 		terms.Parties = annex.Parties.Digest()
-	}
-	if plan.Charter != nil {
-		terms.Committee = plan.Charter.Committee.ID()
 	}
 	return details, terms
 }
@@ -203,7 +200,7 @@ func (s *Sender) wary(p *payment) bool {
 // sure reports whether we can expect a yes on an edge without asking.
 func (s *Sender) sure(p *payment, e *market.Edge, out protocol.Amount) bool {
 	c := e.Connector
-	return c.Sure(s.now, e.Pair.To, out, p.prompt) && c.Promising(s.now, p.lane(e.Pair.To), out) && market.WithinLimits(e, out) &&
+	return market.Sure(s.now, e, out, p.prompt) && market.Promising(s.now, e, p.lane(e.Pair.To), out) && market.WithinLimits(e, out) &&
 		c.Reachable() && s.market.Lively(c, p.Mode) && !c.Relisting() && !s.market.Avoids(e, p.Order.Sender)
 }
 
@@ -227,7 +224,7 @@ func (s *Sender) surer(p *payment, plan *market.Plan) *market.Plan {
 		if !s.sure(p, e, out) {
 			asking = max(asking, s.market.RoundTrip(e.Connector), s.market.RoundTrip(plan.Receiver))
 		}
-		if e.Connector.Crowds(e.Pair.To, out, p.prompt) {
+		if market.Crowds(e, out, p.prompt) {
 			crowding += crowdedTime
 		}
 	}
@@ -237,7 +234,7 @@ func (s *Sender) surer(p *payment, plan *market.Plan) *market.Plan {
 	o := limits(&p.note)
 	other := s.market.Search(o, p.Mode, p.Deadline, func(e *market.Edge, out protocol.Amount) bool {
 		// Nearby, one that sleeps will do too, or it would never tell us of its line.
-		return s.sure(p, e, out) && !e.Connector.Crowds(e.Pair.To, out, p.prompt) || asking < market.Worthwhile && e.Connector.Asleep() && !s.market.Avoids(e, o.Sender)
+		return s.sure(p, e, out) && !market.Crowds(e, out, p.prompt) || asking < market.Worthwhile && e.Connector.Asleep() && !s.market.Avoids(e, o.Sender)
 	})
 	if other != nil && (p.Mode == protocol.Universal || other.Charter != nil) && other.Beats(plan, asking+crowding, o) {
 		return other

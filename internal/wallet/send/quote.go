@@ -196,7 +196,7 @@ func (s *Sender) price(in client.Order, misfits []misfit) (*note, *market.Plan, 
 	}
 	fits := mayFit(misfits, mode)
 	holds := func(e *market.Edge, out protocol.Amount) bool {
-		return takes(e, out) && e.Connector.MayHold(s.now, e.Pair.To, out) && fits(e, out)
+		return takes(e, out) && market.MayHold(s.now, e, out) && fits(e, out)
 	}
 	stands := func(e *market.Edge, out protocol.Amount) bool {
 		return holds(e, out) && s.firmness(e, mode, out) >= firm

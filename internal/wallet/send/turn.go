@@ -67,7 +67,7 @@ func (s *Sender) worthAsking(p *payment, e *market.Edge, out protocol.Amount) bo
 	if wereFull < fewRounds {
 		out /= 4 // What it has told us is rounded down, and may be less than this payment's parties can have.
 	}
-	return hopeful || e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
+	return hopeful || market.Promising(s.now, e, p.lane(e.Pair.To), out)
 }
 
 // places lists the hops at which a payment's turn would be of use now.
