@@ -16,12 +16,22 @@ func (c *Client) Beat() time.Duration { return c.beat.OfEntries(c.Ledger.Bounds(
 // AnswerBeat is the time for which notaries want answers gathered, as the ledger has passed that on.
 func (c *Client) AnswerBeat() time.Duration { return protocol.BeatWithin(c.beat.Every) }
 
+// Departures are when what is held for the ledger's entries leaves.
+type Departures protocol.Beat
+
+// Departures returns the present ones.
+func (c *Client) Departures() Departures { return Departures(c.beat.OfEntries(c.Ledger.Bounds())) }
+
+// Wait is the time to the next. It is zero from then until the entry is made.
+func (d Departures) Wait(now protocol.Instant) time.Duration {
+	return max(protocol.Beat(d).Next(now).Sub(now)-d.Every/earlyShare, 0)
+}
+
 // mayWait is how long a request may wait for company here, since it would wait as long at the ledger.
 func (c *Client) mayWait(body wire.Value) time.Duration {
 	switch body.(type) {
 	case *protocol.Prepare, *protocol.Receive, *protocol.Write:
-		beat := c.beat.OfEntries(c.Ledger.Bounds())
-		return max(beat.Next(c.now).Sub(c.now)-beat.Every/earlyShare, 0)
+		return c.Departures().Wait(c.now)
 	}
 	return 0
 }

@@ -1,10 +1,11 @@
 // Package answers saves customers' answers to offers, so that a later process gives the same.
 //
 // An answer leaves for the notaries or the ledger at once. Its customer is told so only when the offer has ended,
-// or a row has the answer. One row has all of a round's, and goes when their offers have ended.
+// or a row has the answer. One row has all of a beat's, and goes when their offers have ended.
 package answers
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -40,7 +41,8 @@ func (a *savedAnswer) Code(c *wire.Coder)  { c.Fields(&a.Payment, &a.Accept) }
 type Keeper struct {
 	rows    *state.Store
 	earlier map[protocol.PaymentID]bool // Whether each was accepted, before we started or in an earlier era.
-	unsaved []*Entry                    // For the end of this round.
+	unsaved []*Entry                    // For the next row,
+	due     protocol.Instant            // which is written then.
 	spent   []string                    // The keys of the rows whose offers have all ended. They go with the next row.
 
 	thwarted flow.Recent[protocol.PaymentID, bool] // The offers that have ended against their answers.
@@ -69,7 +71,7 @@ type row struct {
 	saved bool
 }
 
-// unwritten stands in for a row until the round ends.
+// unwritten stands in for a row until that is due.
 var unwritten = new(row)
 
 // A Call waits for some answers to stand.
@@ -138,16 +140,22 @@ func (k *Keeper) End(e *Entry, err error) {
 	}
 }
 
-// Save ends a round. If the ledger has no room for a row, its customers wait for their offers to end.
-func (k *Keeper) Save() {
+// Save ends a round, and returns when it is next needed, or zero. It is told how long a row would wait to leave for the ledger in any case.
+// If the ledger has no room for a row, its customers wait for their offers to end.
+func (k *Keeper) Save(now protocol.Instant, wait time.Duration) protocol.Instant {
 	if len(k.unsaved) == 0 || !k.rows.Serving() {
-		return
+		return 0
 	}
+	if k.due = min(cmp.Or(k.due, protocol.Never), now.Add(wait)); now < k.due {
+		return k.due
+	}
+	k.due = 0
 	open := slices.DeleteFunc(k.unsaved, func(e *Entry) bool { return e.ended })
 	k.unsaved = make([]*Entry, 0, min(len(open), maxInRow))
 	for entries := range slices.Chunk(open, maxInRow) {
 		k.write(entries)
 	}
+	return 0
 }
 
 func (k *Keeper) write(entries []*Entry) {
