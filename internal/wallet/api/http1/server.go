@@ -29,7 +29,9 @@ type Server struct {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	context.AfterFunc(ctx, func() { listener.Close() })
+	shut := sync.OnceFunc(func() { listener.Close() })
+	defer shut() // That waits for the other call, so the port is free when we return.
+	context.AfterFunc(ctx, shut)
 
 	unusual := &handover{Listener: listener, ctx: ctx, conns: make(chan net.Conn)}
 	full := &http.Server{
