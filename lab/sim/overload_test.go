@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/orders"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -32,7 +33,7 @@ func TestInOverloadEveryOrderThatIsTakenEndsAndNoOtherBegins(t *testing.T) {
 				}}
 				s.walletFor(o.Sender).call(func(_ *process, core *wallet.Wallet) {
 					o.asked, s.byKey[key], s.bySlot[protocol.KeyOf(key)] = []client.Order{o.Order}, o, o
-					core.Take(nil, o.asked, func(string) *client.Error { return nil }, func(refused map[int]*client.Error) {
+					core.Take(nil, readBatch("A", o.asked), func(refused map[int]*client.Error) {
 						if refused[0] == nil {
 							taken = append(taken, o)
 						} else {
@@ -68,4 +69,8 @@ func TestInOverloadEveryOrderThatIsTakenEndsAndNoOtherBegins(t *testing.T) {
 			}
 		})
 	}
+}
+
+func readBatch(ledger string, batch []client.Order) []orders.Request {
+	return orders.ReadAll(ledger, batch, func(string) *client.Error { return nil })
 }

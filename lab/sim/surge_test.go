@@ -98,7 +98,7 @@ func (r *rush) batch(f *traffic, size int) {
 	r.after(time.Second, count(&f.prompt))
 	r.after(11*time.Second, count(&f.paid))
 	r.named[walletOf(f.from)].call(func(_ *process, core *wallet.Wallet) {
-		core.Take(nil, orders, func(string) *client.Error { return nil }, func(refused map[int]*client.Error) { f.notTaken += len(refused) })
+		core.Take(nil, readBatch(f.from, orders), func(refused map[int]*client.Error) { f.notTaken += len(refused) })
 	})
 }
 

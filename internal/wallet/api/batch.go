@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/orders"
 	"example.com/relay/protocol"
 )
 
@@ -53,9 +54,10 @@ func (s *server) readBatch(r *request, open int) (b client.Batch, err error) {
 }
 
 // takeOrders returns the refusals of the orders that were not taken in, by their places.
-func (s *server) takeOrders(r *request, orders []client.Order) (map[int]*client.Error, error) {
+func (s *server) takeOrders(r *request, batch []client.Order) (map[int]*client.Error, error) {
+	read := orders.ReadAll(s.ledger, batch, r.mayUse)
 	return askAsHolder(r, s.core, func(w *wallet.Wallet, done wallet.Answer[map[int]*client.Error]) {
-		w.Take(gone(r.Context()), orders, r.mayUse, func(refused map[int]*client.Error) { done(refused, nil) })
+		w.Take(gone(r.Context()), read, func(refused map[int]*client.Error) { done(refused, nil) })
 	})
 }
 

@@ -2,6 +2,8 @@ package api
 
 import (
 	"encoding/json"
+	"maps"
+	"slices"
 
 	"example.com/relay/client"
 	out "example.com/relay/internal/text/jsonout"
@@ -56,11 +58,8 @@ func appendPayment(text []byte, p *client.Payment) []byte {
 	if len(p.Hops) > 0 {
 		text = append(text, ']')
 	}
-	if f := p.Failure; f != nil {
-		text = out.String(text, `,"failure":{"code":`, f.Code)
-		text = out.String(text, `,"message":`, f.Message)
-		text = out.SomeString(text, `,"by":`, f.By)
-		text = append(out.SomeInt(out.SomeString(text, `,"reason":`, f.Reason), `,"retry_after_ms":`, f.RetryAfterMS), '}')
+	if p.Failure != nil {
+		text = appendError(append(text, `,"failure":`...), p.Failure)
 	}
 	if len(p.Receipt) > 0 {
 		text = append(append(text, `,"receipt":`...), p.Receipt...)
@@ -69,5 +68,37 @@ func appendPayment(text []byte, p *client.Payment) []byte {
 		timeline, _ := json.Marshal(p.Timeline) // Its times are the wallet's own.
 		text = append(append(text, `,"timeline":`...), timeline...)
 	}
+	return append(text, '}')
+}
+
+func appendError(text []byte, e *client.Error) []byte {
+	text = out.String(out.String(text, `{"code":`, e.Code), `,"message":`, e.Message)
+	return append(out.SomeInt(out.SomeString(out.SomeString(text, `,"by":`, e.By), `,"reason":`, e.Reason), `,"retry_after_ms":`, e.RetryAfterMS), '}')
+}
+
+// appendResult writes a batch's. In overload most orders have the same refusal, which is spelled only once.
+func appendResult(text []byte, r *client.BatchResult) []byte {
+	var last *client.Error
+	var spelled []byte
+	start := len(text)
+	list := func(name string, refused map[int]*client.Error) {
+		before := name
+		for _, place := range slices.Sorted(maps.Keys(refused)) {
+			if refused[place] != last {
+				last, spelled = refused[place], appendError(spelled[:0], refused[place])
+			}
+			text, before = append(append(out.Int(text, before, place), `":`...), spelled...), `,"`
+		}
+		if len(refused) > 0 {
+			text = append(text, '}')
+		}
+	}
+	list(`,"orders":{"`, r.Orders)
+	list(`,"accept":{"`, r.Accept)
+	list(`,"decline":{"`, r.Decline)
+	if len(text) == start {
+		return append(text, "{}"...)
+	}
+	text[start] = '{'
 	return append(text, '}')
 }

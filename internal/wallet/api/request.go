@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"os"
@@ -151,24 +152,19 @@ func answer(w http.ResponseWriter, status int, v any) {
 		defer returnText(text)
 		_, _ = w.Write(append(appendPayment(text.AvailableBuffer(), &v), '\n'))
 	case client.BatchResult:
-		if len(v.Orders)+len(v.Accept)+len(v.Decline) == 0 {
-			_, _ = w.Write(nothing)
-		} else {
-			_ = json.NewEncoder(w).Encode(v)
-		}
+		text := borrowText()
+		defer returnText(text)
+		_, _ = w.Write(append(appendResult(text.AvailableBuffer(), &v), '\n'))
 	case json.RawMessage: // The encoder would parse it all again.
 		_, _ = w.Write(append(slices.Clip(v), '\n'))
 	case struct{}:
-		_, _ = w.Write(nothing)
+		_, _ = io.WriteString(w, "{}\n")
 	default:
 		_ = json.NewEncoder(w).Encode(v)
 	}
 }
 
-var (
-	jsonType = []string{"application/json"}
-	nothing  = []byte("{}\n")
-)
+var jsonType = []string{"application/json"}
 
 // texts are for bodies and answers. One that has just been used is still in the cache.
 var texts = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, 8<<10)) }}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"reflect"
 	"testing"
 
@@ -39,4 +40,13 @@ func FuzzAUsualBodyIsReadAsTheDecoderReadsIt(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestABatchsResultIsWrittenAsTheEncoderWould(t *testing.T) {
+	busy, other := &client.Error{Code: "busy", Message: `"later"`, By: "A/wallet", RetryAfterMS: 5}, &client.Error{Code: "malformed"}
+	for _, r := range []client.BatchResult{{}, {Orders: map[int]*client.Error{}, Decline: map[int]*client.Error{0: other}}, {Orders: map[int]*client.Error{1: busy, 2: busy, 3: other}, Accept: map[int]*client.Error{0: busy}}} {
+		if want, _ := json.Marshal(r); string(appendResult(nil, &r)) != string(want) {
+			t.Errorf("got %s, want %s", appendResult(nil, &r), want)
+		}
+	}
 }

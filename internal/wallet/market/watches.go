@@ -140,3 +140,9 @@ func (m *Market) setLost(p *Peer, lost bool) {
 	}
 	p.lost = lost
 }
+
+// Reach wakes a peer, and reports whether a question may get to it.
+func (m *Market) Reach(p *Peer) bool {
+	m.Wake(p)
+	return p.Reachable()
+}

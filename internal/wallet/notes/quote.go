@@ -86,3 +86,9 @@ func Bare(id string) string {
 	}
 	return id
 }
+
+// Amount is what the receiver gets.
+func (q *Quote) Amount() protocol.Amount { return q.Hops[len(q.Hops)-1].Amount }
+
+// Cost is what the sender pays.
+func (q *Quote) Cost() protocol.Amount { return q.Hops[0].Amount + q.Fee }

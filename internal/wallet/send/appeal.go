@@ -13,26 +13,26 @@ import (
 func newAppeals() flow.Limit { return flow.Limit{PerSecond: 16, Burst: 1024} }
 
 // appeal reports whether it has taken over an order that is about to be refused as busy, and will answer its waiter.
-func (s *Sender) appeal(in *client.Order, e *entry, wt waiter) bool {
+func (s *Sender) appeal(e *entry, wt waiter) bool {
 	wallet := s.market.WalletOf(e.Receiver.Ledger)
 	switch {
 	case wallet == nil, !wallet.Reachable(), s.shares.stalling.has(s.now, e.Receiver.Ledger), !s.gate.Favours(e.Sender, e.Receiver.Ledger):
 		return false
 	case s.automatic(e.Receiver):
-		s.favour(in, e, wt)
+		s.favour(e, wt)
 		return true
 	case !wallet.MayHaveStanding(), !s.appeals.Allow(s.now, "", 1):
 		return false
 	}
-	again, loads := *in, s.loads
-	tag := s.openInquiry(wallet, answerTime, func(_ failure, standing bool) {
+	loads := s.loads
+	tag := s.inquiries.Open(wallet, s.now.Add(answerTime+s.market.RoundTrip(wallet)), func(_ protocol.Refusal, standing bool) {
 		if standing {
 			s.appeals = newAppeals()
 			s.standing.Put(e.Receiver, true)
 		}
 		current := s.serving && s.loads == loads && (wt.gone == nil || !wt.gone())
 		if standing && current && s.gate.Favours(e.Sender, e.Receiver.Ledger) {
-			s.favour(&again, e, wt)
+			s.favour(e, wt)
 		} else {
 			wt.tell(client.Payment{}, s.busy)
 		}
@@ -42,9 +42,9 @@ func (s *Sender) appeal(in *client.Order, e *entry, wt waiter) bool {
 	return true
 }
 
-func (s *Sender) favour(in *client.Order, e *entry, wt waiter) {
+func (s *Sender) favour(e *entry, wt waiter) {
 	e.favoured = true
-	if refusal := s.order(in, e, wt); refusal != nil {
+	if refusal := s.order(e, wt); refusal != nil {
 		wt.tell(client.Payment{}, refusal)
 	}
 }

@@ -1,9 +1,8 @@
 package send
 
 import (
-	"time"
-
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/inquiry"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
@@ -24,9 +23,6 @@ const (
 	checked
 )
 
-// confirmTime is how long a wallet has to answer a Confirm, beyond the round trip. It may have to ask its own core.
-const confirmTime = 4 * time.Second
-
 // start sets an order going from its first slot.
 func (s *Sender) start(p *payment) {
 	if p.Order.Plain() && !s.home.Vets(p.Order.Sender) && !s.identifies() && !s.market.WalletOf(p.Order.Receiver.Ledger).WantsConfirm() {
@@ -42,7 +38,7 @@ func (s *Sender) runCheck(p *payment) {
 	t, o := p.ticket(), &p.Order
 	switch options := o.Options(); {
 	case p.check == checkQuote && options.Quote != "":
-		s.afterCheck(t, failure{Refusal: s.honours(o)})
+		s.afterCheck(t, failure{Refusal: s.Quotes.Honours(o)})
 	case p.check == checkOriginal && options.Returns != protocol.PaymentID{}:
 		s.Originals(o.Sender, options.Returns, 0, func(received customer.Received, refusal protocol.Refusal) { s.originalRead(t, received, refusal) })
 	case p.check == checkSender && s.identifies():
@@ -114,7 +110,7 @@ func (s *Sender) confirm(p *payment) {
 	switch {
 	case receiver == nil, private.Name == "" && !receiver.WantsConfirm():
 		s.afterCheck(p.ticket(), failure{})
-	case !s.reach(receiver):
+	case !s.market.Reach(receiver):
 		s.afterCheck(p.ticket(), failure{protocol.Unavailable, receiver.Name})
 	default:
 		m := &protocol.Confirm{Tag: s.ask(p, receiver, 0), Sender: o.Sender, Receiver: o.Receiver.Account, Name: private.Name, Amount: o.Amount, Memo: o.Memo}
@@ -128,7 +124,7 @@ func (s *Sender) confirm(p *payment) {
 		}
 		s.out.Send(receiver.Name, m)
 		s.beginWait(p, wait{what: "the approval of the receiver's provider", why: failure{By: receiver.Name}})
-		s.after(confirmTime+s.market.RoundTrip(receiver), p)
+		s.after(inquiry.ConfirmTime+s.market.RoundTrip(receiver), p)
 	}
 }
 

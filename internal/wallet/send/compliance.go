@@ -60,7 +60,7 @@ func (s *Sender) attach(p *payment, originator string) failure {
 
 // askCore puts an order to its provider's core, with a route if that screens. done is not called if the payment has moved on.
 func (s *Sender) askCore(p *payment, route *banking.Route, again bool, done func(failure)) {
-	t, asked := p.ticket(), customer.Approval{Order: s.asOrdered(&p.note), Route: route, OnlyScreen: again}
+	t, asked := p.ticket(), customer.Approval{Order: s.orders.AsOrdered(&p.note), Route: route, OnlyScreen: again}
 	if private, _ := s.scribe.Private(&p.note); private.Parties != nil {
 		asked.Parties = private.Parties.Data
 	}

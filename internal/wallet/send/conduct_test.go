@@ -58,8 +58,10 @@ func (b *bazaar) order(sender string, maxCost int64) (payee string, took time.Du
 				}
 			}
 		}
-		if round != b.tag {
-			asked, round = b.clock, b.tag
+		for tag := range b.questions {
+			if tag > round {
+				asked, round = b.clock, tag
+			}
 		}
 		for _, tag := range slices.Backward(slices.Sorted(maps.Keys(b.questions))) {
 			q, refusal, delay := b.questions[tag], protocol.OK, time.Duration(0)

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/orders"
 	"example.com/relay/internal/wallet/state/statetest"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
@@ -79,4 +80,15 @@ func (c *counter) narrow(window, taken int) {
 		c.join(fmt.Sprint("other", i))
 		c.next()
 	}
+}
+
+func (c *counter) Quote(in client.Order) (client.Quote, *client.Error) { return c.Quotes.Quote(in) }
+
+func (c *counter) CheckedQuote(in client.Order, done customer.Answer[client.Quote]) {
+	c.Quotes.CheckedQuote(in, done)
+}
+
+// read is what the front end makes of a batch.
+func read(batch ...client.Order) []orders.Request {
+	return orders.ReadAll("A", batch, func(string) *client.Error { return nil })
 }

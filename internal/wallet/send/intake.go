@@ -3,6 +3,7 @@ package send
 import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/orders"
 	"example.com/relay/internal/wallet/restore/halt"
 	"example.com/relay/protocol"
 )
@@ -17,7 +18,7 @@ type intake struct {
 }
 
 type entry struct {
-	order
+	*orders.Request
 	key      paymentKey // Zero unless the call waits for this one's payment.
 	favoured bool       // It has won an appeal.
 }
@@ -37,27 +38,24 @@ func (call *intake) answered(index int, refusal *client.Error) {
 }
 
 // Take takes a batch's orders, whose outcomes will come as events. Once the rest are saved, it names those
-// that it has not taken, by their places. mayUse may refuse an order for its sender.
-func (s *Sender) Take(gone customer.Gone, orders []client.Order, mayUse func(sender string) *client.Error, done func(refused map[int]*client.Error)) {
-	call := &intake{gone: gone, orders: make([]entry, len(orders)), left: len(orders) + 1, refused: map[int]*client.Error{}, done: done}
-	for i := range orders {
-		refusal := mayUse(orders[i].Sender)
-		if refusal == nil {
-			refusal = s.order(&orders[i], &call.orders[i], waiter{gone: gone, call: call, index: i})
-		}
-		if refusal != nil {
+// that it has not taken, by their places.
+func (s *Sender) Take(gone customer.Gone, batch []orders.Request, done func(refused map[int]*client.Error)) {
+	call := &intake{gone: gone, orders: make([]entry, len(batch)), left: len(batch) + 1, refused: map[int]*client.Error{}, done: done}
+	for i := range batch {
+		call.orders[i].Request = &batch[i]
+		if refusal := s.order(&call.orders[i], waiter{gone: gone, call: call, index: i}); refusal != nil {
 			call.answered(i, refusal)
 		}
 	}
-	call.answered(len(orders), nil)
+	call.answered(len(batch), nil)
 	s.keepAfter(keepBatchAfter, call)
 }
 
 // Order is Pay for a caller that is told pending, if the order has to wait long for its route.
-func (s *Sender) Order(gone customer.Gone, in client.Order, saved customer.Answer[client.Payment]) {
-	call := &intake{gone: gone, orders: make([]entry, 1), left: 1}
+func (s *Sender) Order(gone customer.Gone, r *orders.Request, saved customer.Answer[client.Payment]) {
+	call := &intake{gone: gone, orders: []entry{{Request: r}}, left: 1}
 	wt := waiter{gone: gone, done: saved, call: call}
-	if refusal := s.order(&in, &call.orders[0], wt); refusal != nil {
+	if refusal := s.order(&call.orders[0], wt); refusal != nil {
 		wt.tell(client.Payment{}, refusal)
 	}
 	s.keepAfter(keepOrderAfter, call)
@@ -71,15 +69,15 @@ func (s *Sender) Pay(in client.Order, saved customer.Answer[client.Payment]) *cl
 
 // PayFor is Pay for a caller that may give up.
 func (s *Sender) PayFor(gone customer.Gone, in client.Order, saved customer.Answer[client.Payment]) *client.Error {
-	return s.order(&in, new(entry), waiter{gone: gone, done: saved})
+	return s.order(&entry{Request: new(orders.Read(s.home.Ledger.ID, &in))}, waiter{gone: gone, done: saved})
 }
 
-// order reads an order into an entry and takes it for a waiter, unless it returns a refusal.
-func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.Error) {
-	if e.order, refusal = s.parse(in); refusal != nil {
-		return refusal
+// order takes an entry for a waiter, unless it returns a refusal.
+func (s *Sender) order(e *entry, wt waiter) *client.Error {
+	if e.Refusal != nil {
+		return e.Refusal
 	}
-	o, slot := &e.order, protocol.SlotOf(e.Sender, e.Key)
+	o, slot := &e.Order, e.Slot
 	p, attended := s.payments[paymentKey{slot.Payer, slot.Key}], wt.done != nil || wt.call != nil
 	wt.order, wt.first = o, p == nil
 	switch {
@@ -87,30 +85,30 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 		if !attended {
 			return halt.Refusal
 		}
-		s.onlyRepeat(in.Sender, wt, refusing(halt.Refusal))
+		s.onlyRepeat(wt, refusing(halt.Refusal))
 		return nil
-	case p == nil && s.tooFar(o):
+	case p == nil && s.orders.TooFar(o):
 		if !attended {
-			return refuseTooFar()
+			return orders.RefuseTooFar()
 		}
 		deadline := o.Deadline
-		s.onlyRepeat(in.Sender, wt, func(done func(*client.Error)) { s.judgeTooFar(deadline, done) })
+		s.onlyRepeat(wt, func(done func(*client.Error)) { s.orders.JudgeTooFar(deadline, done) })
 		return nil
 	case p == nil:
-		if refusal := s.readFees(); refusal != nil {
+		if refusal := s.orders.ReadFees(); refusal != nil {
 			return refusal
 		}
-		if refusal := s.noRoom(e); refusal == s.busy && attended && s.appeal(in, e, wt) {
+		if refusal := s.noRoom(e); refusal == s.busy && attended && s.appeal(e, wt) {
 			return nil
 		} else if refusal != nil {
 			return refusal
 		}
-		p = s.take(slot, s.newNote(in, *o))
+		p = s.take(slot, s.orders.Note(e.Request))
 		if p.ordered = s.now; e.favoured {
 			s.gate.Favour(&p.place)
 		}
 	case p.Order != *o && p.saved == nil && attended:
-		s.onlyRepeat(in.Sender, wt, refusing(failure{Refusal: protocol.KeyReused}.explain())) // This one may be the key's true owner, paid long ago.
+		s.onlyRepeat(wt, refusing(failure{Refusal: protocol.KeyReused}.explain())) // This one may be the key's true owner, paid long ago.
 		return nil
 	case p.Order != *o:
 		return failure{Refusal: protocol.KeyReused}.explain()
@@ -127,7 +125,7 @@ func (s *Sender) order(in *client.Order, e *entry, wt waiter) (refusal *client.E
 }
 
 // onlyRepeat answers an order that cannot be taken as a new one, with what our ledger has under its key.
-func (s *Sender) onlyRepeat(sender string, wt waiter, ifNew func(done func(*client.Error))) {
+func (s *Sender) onlyRepeat(wt waiter, ifNew func(done func(*client.Error))) {
 	o, done := *wt.order, wt.tell
 	failed := func(none client.Payment, refusal *client.Error) {
 		if customer.RefusalOf(refusal) == protocol.NotFound {
@@ -136,7 +134,7 @@ func (s *Sender) onlyRepeat(sender string, wt waiter, ifNew func(done func(*clie
 			done(none, refusal)
 		}
 	}
-	s.find(sender, o.Key, failed, func(e *protocol.Escrow, n *note) {
+	s.find(s.home.Address(o.Sender).String(), o.Key, failed, func(e *protocol.Escrow, n *note) {
 		if view := s.outgoing(e, n); n.Order == o {
 			if view.State.Final() {
 				s.home.Announce(e, view) // As for any repeat.

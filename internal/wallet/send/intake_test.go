@@ -55,7 +55,7 @@ func (s *shelf) kept() int { return len(slices.Collect(s.store.Peek().Scan(keptP
 // batch takes some orders, and returns where their answer will be.
 func (c *counter) batch(orders ...client.Order) *map[int]*client.Error {
 	answer := new(map[int]*client.Error)
-	c.Take(nil, orders, func(string) *client.Error { return nil }, func(refused map[int]*client.Error) { *answer = refused })
+	c.Take(nil, read(orders...), func(refused map[int]*client.Error) { *answer = refused })
 	c.Round("")
 	return answer
 }
@@ -174,7 +174,7 @@ func TestASingleOrderThatWaitsLongIsCalledPending(t *testing.T) {
 	c.Round("B/wallet", node.Down{})
 	var told []client.State
 	tell := func(p client.Payment, _ *client.Error) { told = append(told, p.State) }
-	c.Order(nil, payroll(1)[0], tell)
+	c.Order(nil, &read(payroll(1)...)[0], tell)
 	c.At(keepOrderAfter)
 	c.find(keepOrderAfter)
 	c.shelf.commit()

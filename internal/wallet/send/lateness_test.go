@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/orders"
 	"example.com/relay/protocol"
 )
 
@@ -46,8 +47,7 @@ func TestARefusedOrderIsAskedAboutOnlyIfSomeAccountMayAcceptAutomatically(t *tes
 		asked := 0
 		for i := range 3 {
 			in := client.Order{Key: "k", Sender: "A:" + strconv.Itoa(i), Receiver: "B:0", Amount: 1, MaxCost: 10}
-			o, _ := c.parse(&in)
-			if c.appeal(&in, &entry{order: o}, waiter{}) {
+			if c.appeal(&entry{Request: new(orders.Read("A", &in))}, waiter{}) {
 				asked++
 			}
 		}

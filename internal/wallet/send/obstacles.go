@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/quote"
 	"example.com/relay/protocol"
 )
 
@@ -76,7 +77,7 @@ func (all obstacles) connectors(natures nature) (connectors []*market.Peer) {
 // bar reports whether an obstacle of some natures keeps an edge from paying out an amount.
 func (all obstacles) bar(e *market.Edge, out protocol.Amount, natures nature) bool {
 	return slices.ContainsFunc(all, func(o obstacle) bool {
-		return o.connector == e.Connector && o.nature&natures != 0 && (o.nature != unfit || misfitOf(o.at.plan, o.at.hop).rulesOut(e, out))
+		return o.connector == e.Connector && o.nature&natures != 0 && (o.nature != unfit || quote.MisfitOf(o.at.plan, o.at.hop).RulesOut(e, out))
 	})
 }
 

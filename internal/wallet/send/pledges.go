@@ -3,28 +3,11 @@ package send
 import (
 	"cmp"
 
-	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/protocol"
 )
 
 // A firm quote's ID has its connectors' sealed prices, and its order takes them back. So nobody need have remembered anything.
-
-// withPledges gives a firm quote one for each connector, without its ledgers' names. That is empty if the connector gave none.
-func (s *Sender) withPledges(q *quote, plan *market.Plan, o order) *quote {
-	var prices []protocol.SealedPrice
-	some := false
-	for _, e := range plan.Edges {
-		price, ok := market.Pledged(e)
-		price.Pair.From, price.Pair.To = "", ""
-		prices, some = append(prices, price), some || ok
-	}
-	if some && q.FirmUntil != 0 {
-		q = &quote{*q.Pledged(prices)}
-		q.Seal = s.sealOf(q, o)
-	}
-	return q
-}
 
 // remind sends an order's connectors their pledges, and reports whether one may yet list a pair because of that.
 func (s *Sender) remind(p *payment) bool {

@@ -10,12 +10,13 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/inquiry"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
 
 const (
-	answerTime = 750 * time.Millisecond // Beyond the round trip.
+	answerTime = inquiry.AnswerTime
 	// longestQueue is how long a peer may take while it is answering earlier questions.
 	longestQueue = 3 * answerTime
 	// A connector's Room says nothing of how long it will hold money, so a later deadline than this is always proposed.
@@ -244,11 +245,11 @@ func (s *Sender) surer(p *payment, plan *market.Plan) *market.Plan {
 
 // ask returns the tag for a question.
 func (s *Sender) ask(p *payment, to *market.Peer, hop int) uint64 {
-	s.tag++
-	s.questions[s.tag] = question{p.ticket(), to, hop, to.Listing(), !to.Linked()}
-	p.tags = append(p.tags, s.tag)
+	tag := s.inquiries.Tag()
+	s.questions[tag] = question{p.ticket(), to, hop, to.Listing(), !to.Linked()}
+	p.tags = append(p.tags, tag)
 	p.open++
-	return s.tag
+	return tag
 }
 
 // hangUp stops waiting for answers.
@@ -260,7 +261,7 @@ func (s *Sender) hangUp(p *payment) {
 }
 
 func (s *Sender) hear(from *market.Peer, m *protocol.Answer) {
-	s.inquiries.hear(from, m)
+	s.inquiries.Hear(from, m)
 	if q, ok := s.questions[m.Tag]; ok && q.to == from {
 		delete(s.questions, m.Tag)
 		if from.Answered(s.now, m.Tag); !q.stale() {
@@ -272,7 +273,7 @@ func (s *Sender) hear(from *market.Peer, m *protocol.Answer) {
 func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	from := q.to
 	p.open--
-	m.Refusal = known(m.Refusal)
+	m.Refusal = customer.Known(m.Refusal)
 	if p.stage == approving {
 		p.screened = m.Refusal == protocol.OK
 		s.afterCheck(q.ticket, failure{m.Refusal, from.Name})
@@ -316,7 +317,7 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	}
 	if isReceiver && m.Refusal == protocol.LedgerSlow {
 		from.MayLag(s.now)
-	} else if m.Refusal != protocol.OK && !aboutAccount(m.Refusal) && suspect == nil && (isReceiver || !s.foretold(p, q, m.Refusal) && !from.Overrun(m.Refusal)) {
+	} else if m.Refusal != protocol.OK && !customer.AboutAccount(m.Refusal) && suspect == nil && (isReceiver || !s.foretold(p, q, m.Refusal) && !from.Overrun(m.Refusal)) {
 		from.Doubt(s.now)
 	}
 	switch {
@@ -399,19 +400,6 @@ func (s *Sender) release(p *payment, again []*market.Edge) {
 		}
 	}
 	p.asked = nil
-}
-
-// aboutAccount reports whether a refusal is of the address that the customer gave, and so nobody else's fault.
-func aboutAccount(r protocol.Refusal) bool {
-	return r == protocol.UnknownAccount || r == protocol.NotAuthorized
-}
-
-// known keeps a stranger's words out of our customer's record.
-func known(r protocol.Refusal) protocol.Refusal {
-	if r != protocol.OK && !customer.Explained(r) {
-		return protocol.Malformed
-	}
-	return r
 }
 
 // suspect returns a later connector that may have made the one at a hop refuse, or nil. It can

@@ -47,7 +47,7 @@ func (p *payment) pursue() {
 func (s *Sender) refusedBy(p *payment, from *market.Peer, why protocol.Refusal) {
 	switch p.pursue(); {
 	case from != s.market.WalletOf(p.Order.Receiver.Ledger):
-		s.quit(p, from, cmp.Or(known(why), protocol.Malformed))
+		s.quit(p, from, cmp.Or(customer.Known(why), protocol.Malformed))
 	case p.outcome != protocol.OK:
 	case why == protocol.TooLittleTime: // That is no promise never to sign, which only a withdrawal brings.
 		from.Doubt(s.now)

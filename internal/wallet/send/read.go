@@ -128,7 +128,7 @@ func (t *trace) hear(i int, r *protocol.Reply) {
 		return
 	}
 	if hop := &t.view.Hops[i]; seen.Found {
-		hop.State, hop.PreparedAt, hop.SettledAt = seen.State.String(), timeOf(seen.PreparedAt), timeOf(seen.SettledAt)
+		hop.State, hop.PreparedAt, hop.SettledAt = seen.State.String(), customer.TimeOf(seen.PreparedAt), customer.TimeOf(seen.SettledAt)
 	} else {
 		hop.State = "absent"
 	}
@@ -142,5 +142,23 @@ func (t *trace) finish() {
 	if done := t.done; done != nil {
 		t.done = nil
 		done(t.view, nil)
+	}
+}
+
+// Parties reads an outgoing payment's party data.
+func (s *Sender) Parties(sender, key string, done customer.Answer[*protocol.Parties]) {
+	s.findOfAnyHolder(sender, key, func(_ client.Payment, refusal *client.Error) { done(nil, refusal) }, func(_ *protocol.Escrow, n *note) {
+		done(s.partiesOf(n))
+	})
+}
+
+func (s *Sender) partiesOf(n *note) (*protocol.Parties, *client.Error) {
+	switch private, whole := s.scribe.Private(n); {
+	case !whole:
+		return nil, customer.PartiesLost
+	case private.Parties == nil:
+		return nil, customer.NoParties
+	default:
+		return private.Parties, nil
 	}
 }

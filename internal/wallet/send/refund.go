@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/orders"
 	"example.com/relay/protocol"
 )
 
@@ -206,7 +207,7 @@ func (s *Sender) abandon(p *payment) {
 		if why.Refusal = customer.ReasonUnknown; s.mayRepeatLost(p) {
 			why.Refusal = customer.PossibleRepeat
 		}
-	case why.By == "" && !p.paid && s.mayHaveExpired(p) && p.Deadline.Sub(p.refundedAt) <= clocksAgree: // Our clock alone cannot say so.
+	case why.By == "" && !p.paid && s.mayHaveExpired(p) && p.Deadline.Sub(p.refundedAt) <= orders.ClocksAgree: // Our clock alone cannot say so.
 		why.Refusal = protocol.DeadlinePassed
 	}
 	s.nextSlot(p)

@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/orders"
 	"example.com/relay/protocol"
 )
 
@@ -32,12 +33,12 @@ func (s *Sender) Repeat(gone customer.Gone, in client.Order, done customer.Answe
 
 // repeats reports whether an order is the first again, once it has the first's value for each limit that it leaves out.
 func (s *Sender) repeats(in client.Order, first *note) bool {
-	was := s.asOrdered(first)
+	was := s.orders.AsOrdered(first)
 	in.MaxCost, in.MinAmount, in.MaxLockMS = cmp.Or(in.MaxCost, was.MaxCost), cmp.Or(in.MinAmount, was.MinAmount), cmp.Or(in.MaxLockMS, was.MaxLockMS)
 	in.Mode, in.Urgency = cmp.Or(in.Mode, was.Mode), cmp.Or(in.Urgency, was.Urgency)
 	if in.Deadline.IsZero() {
 		in.Deadline = was.Deadline
 	}
-	o, refusal := s.parse(&in)
-	return refusal == nil && o == first.Order
+	again := orders.Read(s.home.Ledger.ID, &in)
+	return again.Refusal == nil && again.Order == first.Order
 }

@@ -15,12 +15,14 @@ import (
 	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/node/warm"
-	"example.com/relay/internal/wallet/accounts/fees"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/inquiry"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/notes"
+	"example.com/relay/internal/wallet/orders"
 	"example.com/relay/internal/wallet/policy"
+	"example.com/relay/internal/wallet/quote"
 	"example.com/relay/internal/wallet/receipt"
 	"example.com/relay/internal/wallet/send/letters"
 	"example.com/relay/internal/wallet/state"
@@ -35,6 +37,8 @@ type Sender struct {
 	Claim func(receiver string, signed []protocol.PaymentSignature)
 	// PaidMeanwhile, if set, is given each executed escrow that a sweep reads. The stream may never have shown it.
 	PaidMeanwhile func(*protocol.Escrow)
+	// Quotes prices the orders that it would take.
+	Quotes *quote.Desk
 
 	config   *config.Node
 	out      *node.Outbox
@@ -44,6 +48,7 @@ type Sender struct {
 	ledgers  *ledgerclient.Set
 	market   *market.Market
 	scribe   *letters.Scribe
+	orders   *orders.Desk
 	sealing  sealing
 	writer   notes.Writer
 	rows     *state.Store
@@ -57,7 +62,6 @@ type Sender struct {
 	}
 
 	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
-	warned   protocol.Instant // When we last logged that our clock is wrong.
 
 	era       protocol.EraID // Of our ledger, as of the last round.
 	tagSecret protocol.Hash  // See tags.go.
@@ -65,10 +69,7 @@ type Sender struct {
 	payments  map[paymentKey]*payment
 	attempts  map[protocol.PaymentID]*payment
 	questions map[uint64]question // Proposals that await an answer, by tag.
-	tag       uint64
-	inquiries inquiries
-	wakings   []waking
-	fees      fees.Schedule
+	inquiries inquiry.Book
 	policy    policy.Follower
 	timelines flow.Recent[paymentKey, *timeline]
 	timers    node.Timers[timer]
@@ -96,17 +97,18 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 	s := &Sender{
 		config: c, out: out, home: home, ledgers: ledgers, market: m, scribe: letters.New(c, home.Ledger.ID), rows: rows,
 		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
-		inquiries: inquiries{open: map[uint64]inquiry{}},
-		sweeping:  sweeping{loose: map[paymentKey]uint64{}},
-		standing:  flow.Recent[protocol.Address, bool]{Size: maxStanding},
-		appeals:   newAppeals(),
-		gate:      admission.New[*payment](), shares: newShares(), counts: newCounts(),
+		sweeping: sweeping{loose: map[paymentKey]uint64{}},
+		standing: flow.Recent[protocol.Address, bool]{Size: maxStanding},
+		appeals:  newAppeals(),
+		gate:     admission.New[*payment](), shares: newShares(), counts: newCounts(),
 	}
+	s.orders = orders.NewDesk(c, home, m, rows, s.scribe)
+	s.Quotes = quote.NewDesk(c, out, home, m, s.orders, s.scribe, &s.inquiries, s.automatic)
 	s.policy.Rows = rows
 	m.Follow(s.policy.Policy)
 	s.tidy = s.mark(0)
 	s.sealing.init(letters.New(c, home.Ledger.ID))
-	s.busy = failure{protocol.Busy, c.Name}.again()
+	s.busy = orders.Failure{Refusal: protocol.Busy, By: c.Name}.Again()
 	return s
 }
 
@@ -114,6 +116,8 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 func (s *Sender) SetTime(now protocol.Instant) {
 	back := s.now.Sub(now)
 	s.now = now
+	s.orders.SetTime(now)
+	s.Quotes.SetTime(now)
 	if back >= node.StepBack {
 		s.rewind(back)
 	}
@@ -122,6 +126,8 @@ func (s *Sender) SetTime(now protocol.Instant) {
 // Reload adopts a new configuration. Payments under way keep the route and the committee that they have.
 func (s *Sender) Reload(c *config.Node) {
 	s.config = c
+	s.orders.Reload(c)
+	s.Quotes.Reload(c)
 	s.scribe.Reload(c)
 	s.sealing.scribe.Reload(c)
 }
@@ -201,12 +207,12 @@ func (s *Sender) Ready() protocol.Instant {
 	s.letIn()
 	s.keepOverdue()
 	s.sweepOn()
-	s.requote()
+	s.Quotes.Ready()
 	for t := range s.traces.Due(s.now) {
 		t.finish()
 	}
 	s.out.WakeAt(s.traces.Next())
-	s.out.WakeAt(s.inquiries.expire(s.now))
+	s.out.WakeAt(s.inquiries.Expire(s.now))
 	payment, call := s.timers.NextThat(func(t timer) bool { return !t.stale() }), s.intakes.NextThat(func(c *intake) bool { return c.left > 0 })
 	return min(cmp.Or(payment, call), cmp.Or(call, payment))
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/orders"
 	"example.com/relay/protocol"
 )
 
@@ -135,7 +136,7 @@ func (s *Sender) close(p *payment, why failure) {
 	if why.Refusal == protocol.Unavailable && p.obstacles.has(s.market.Peer(why.By), stalled|pardoned) { // It never came back.
 		why.Refusal = protocol.Stalled
 	}
-	p.Failure = s.attribute(&p.note, why)
+	p.Failure = failure(s.orders.Attribute(&p.note, orders.Failure(why)))
 	if was := p.previous; was != nil { // The note describes the last attempt that was made, and not one that was only planned.
 		p.Nonce, p.Early = was.Nonce, was.Early
 		p.setHops(was.Hops)

@@ -50,7 +50,7 @@ func TestAnOrderThatTheLedgerHasNoSpaceForGetsAnErrorAndIsForgotten(t *testing.T
 	inBatch := spaceOrder
 	inBatch.Sender, told = "A:1", nil
 	c.home.Learn("1")
-	c.Take(nil, []client.Order{inBatch}, func(string) *client.Error { return nil }, func(refused map[int]*client.Error) { told = refused[0] })
+	c.Take(nil, read(inBatch), func(refused map[int]*client.Error) { told = refused[0] })
 	check()
 }
 

@@ -76,10 +76,10 @@ func (s *Sender) withTimeline(view client.Payment, n *note) client.Payment {
 	if ordered.Time().After(view.Updated) && view.State.Final() { // That was a repeat.
 		ordered, t = 0, nil
 	}
-	view.Timeline.Ordered = timeOf(ordered)
+	view.Timeline.Ordered = customer.TimeOf(ordered)
 	for i := 0; t != nil && i < len(t.waits); i++ {
 		w := &t.waits[i]
-		shown := client.Wait{For: w.what, By: w.why.By, From: w.from.Time(), Until: timeOf(w.until)}
+		shown := client.Wait{For: w.what, By: w.why.By, From: w.from.Time(), Until: customer.TimeOf(w.until)}
 		if w.why.Refusal != protocol.OK {
 			cause := w.why.explain()
 			shown.For, shown.By = "this to pass: "+cause.Message, cause.By

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/quote"
 	"example.com/relay/protocol"
 )
 
@@ -41,7 +42,7 @@ func (p *payment) noteRefusal(from *market.Peer, hop int, m *protocol.Answer) {
 	case m.Refusal != protocol.OverLimit && m.Refusal != protocol.NoLiquidity:
 	case m.Passing:
 		o.nature = full
-	case occurrences(p.obstacles.connectors(unfit), from) < misfitsOfOne:
+	case quote.Occurrences(p.obstacles.connectors(unfit), from) < quote.MisfitsOfOne:
 		o.nature = unfit
 	}
 	p.obstacles = append(p.obstacles, o)

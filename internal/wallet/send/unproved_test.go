@@ -14,7 +14,7 @@ import (
 func TestAPaidAnswerWaitsForItsCommittee(t *testing.T) {
 	first := newFarCounter(t)
 	p := first.order("k", 10, brief)
-	order, paid := *first.asOrdered(&p.note), &protocol.Escrow{State: protocol.Executed, Acceptance: &protocol.Proof{}, Certificate: &protocol.Certificate{}}
+	order, paid := *first.orders.AsOrdered(&p.note), &protocol.Escrow{State: protocol.Executed, Acceptance: &protocol.Proof{}, Certificate: &protocol.Certificate{}}
 	for _, prepare := range requests[*protocol.Prepare](first) {
 		paid.Prepare = *prepare
 	}

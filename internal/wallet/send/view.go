@@ -2,7 +2,6 @@ package send
 
 import (
 	"bytes"
-	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
@@ -22,7 +21,7 @@ func (s *Sender) event(e *protocol.Escrow, n *note, id protocol.PaymentID) *cust
 	news.Payment = client.Payment{
 		ID: id.String(), State: client.Pending, Key: o.Key, Attempt: e.Attempt,
 		Sender: s.home.Address(o.Sender).String(), Receiver: o.Receiver.String(), Amount: int64(n.Amount()), Memo: o.Memo,
-		Cost: int64(e.Total()), Fee: int64(e.Added().Fee), Returns: customer.IDText(o.Options().Returns), Hops: hopViews(n.Hops), Deadline: n.Deadline.Time(),
+		Cost: int64(e.Total()), Fee: int64(e.Added().Fee), Returns: customer.IDText(o.Options().Returns), Hops: customer.HopViews(n.Hops), Deadline: n.Deadline.Time(),
 	}
 	if n.Mode != protocol.Plain {
 		news.Payment.Mode = client.Mode(n.Mode.String())
@@ -48,22 +47,6 @@ func (s *Sender) conclude(news *customer.Event, e *protocol.Escrow, n *note) *cu
 		p.State, p.Failure, p.ID, p.Attempt = client.Refunded, failure(n.Failure).final(), n.Last.String(), e.Attempt-1
 	}
 	return news
-}
-
-func hopViews(hops []protocol.Hop) []client.Hop {
-	views := make([]client.Hop, len(hops))
-	for i, h := range hops {
-		views[i] = client.Hop{Ledger: h.Ledger, Payee: h.Payee, Amount: int64(h.Amount), Expiry: timeOf(h.Expiry)}
-	}
-	return views
-}
-
-// timeOf also drops a time that JSON cannot write, as another firm's ledger may report.
-func timeOf(t protocol.Instant) time.Time {
-	if t <= 0 || t.Time().Year() > 9999 {
-		return time.Time{}
-	}
-	return t.Time()
 }
 
 // Made reports whether an escrow is an attempt at one of our payments.
@@ -94,6 +77,6 @@ func (s *Sender) waiting(p *payment) client.Payment {
 	o := &p.Order
 	return client.Payment{
 		State: client.Pending, Key: o.Key, Sender: s.home.Address(o.Sender).String(), Receiver: o.Receiver.String(),
-		Amount: int64(o.Amount), Memo: o.Memo, Deadline: p.Deadline.Time(), Updated: timeOf(p.ordered), Returns: customer.IDText(o.Options().Returns),
+		Amount: int64(o.Amount), Memo: o.Memo, Deadline: p.Deadline.Time(), Updated: customer.TimeOf(p.ordered), Returns: customer.IDText(o.Options().Returns),
 	}
 }
