@@ -2,12 +2,12 @@ package cli
 
 import (
 	"cmp"
-	"regexp"
 	"strconv"
 	"strings"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/text/pattern"
 	"example.com/relay/protocol"
 )
 
@@ -25,9 +25,9 @@ func (c currency) format(amount int64) string {
 
 // Commas and spaces only ever separate thousands: to read 12,50 as 1250 would be a costly guess.
 var (
-	amountSyntax = regexp.MustCompile(`^(\pL\S*? ?)??(\d+|[1-9]\d{0,2}(?:,\d{3})+|[1-9]\d{0,2}(?: \d{3})+)(?:\.(\d+))? ?(\pL.*)?$`)
+	amountSyntax = pattern.Lazy(`^(\pL\S*? ?)??(\d+|[1-9]\d{0,2}(?:,\d{3})+|[1-9]\d{0,2}(?: \d{3})+)(?:\.(\d+))? ?(\pL.*)?$`)
 	// In half of the world 5.000 is five thousand, and 5,000 is five.
-	twoReadings = regexp.MustCompile(`^([1-9]\d{0,2})([.,])(\d{3})$`)
+	twoReadings = pattern.Lazy(`^([1-9]\d{0,2})([.,])(\d{3})$`)
 )
 
 // parse never rounds, and never guesses. The asset may come first, come last or be left out, but not be wrong.
@@ -37,7 +37,7 @@ func (c currency) parse(text string) (int64, error) {
 	if n := len(c.Asset); len(text) > n && strings.EqualFold(text[:n], c.Asset) {
 		number = strings.TrimSpace(text[n:])
 	}
-	parts := amountSyntax.FindStringSubmatch(number)
+	parts := amountSyntax().FindStringSubmatch(number)
 	if parts == nil {
 		return 0, refusal(protocol.BadAmount, "%q is not an amount: write it like %s", text, c.format(125000))
 	}
@@ -60,7 +60,7 @@ func (c currency) parse(text string) (int64, error) {
 
 // unambiguous lets 5,000 pass in an asset that nobody writes with three decimals, since that is how we print it.
 func (c currency) unambiguous(number string) error {
-	parts := twoReadings.FindStringSubmatch(number)
+	parts := twoReadings().FindStringSubmatch(number)
 	if parts == nil || parts[2] == "," && c.Scale < 3 {
 		return nil
 	}
@@ -68,7 +68,7 @@ func (c currency) unambiguous(number string) error {
 		return refusal(protocol.BadAmount, "%s is finer than the smallest unit, %s: round it, or leave the point out if it marks thousands", number, c.format(1))
 	}
 	small := strings.TrimSuffix(strings.TrimRight(parts[1]+"."+parts[3], "0"), ".")
-	if twoReadings.MatchString(small) {
+	if twoReadings().MatchString(small) {
 		small += "0"
 	}
 	return refusal(protocol.BadAmount, "%s can be read in two ways: write %s %s, or %s %[3]s", number, parts[1]+parts[3], c.Asset, small)

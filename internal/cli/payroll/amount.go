@@ -4,37 +4,37 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/text/pattern"
 	"example.com/relay/internal/text/sheet"
 )
 
 // An amount's own text and asset decide its value. The other rows can only have it refused.
 
 var (
-	lastMark = regexp.MustCompile(`([.,])(\d+)\D*$`)
+	lastMark = pattern.Lazy(`([.,])(\d+)\D*$`)
 	// In half of the world 5.000 is five thousand, and 5,000 is five.
-	twoReadings = regexp.MustCompile(`^\D*[1-9]\d{0,2}([.,])\d{3}\D*$`)
+	twoReadings = pattern.Lazy(`^\D*[1-9]\d{0,2}([.,])\d{3}\D*$`)
 	// oneDigitOff is what a slip makes of that.
-	oneDigitOff   = regexp.MustCompile(`^\D*[1-9]\d{0,2}[.,](\d\d|\d{4})\D*$`)
-	threeDecimals = regexp.MustCompile(`\.\d{3}`)
-	exponent      = regexp.MustCompile(`\d[eE][-+]?\d+$`)
+	oneDigitOff   = pattern.Lazy(`^\D*[1-9]\d{0,2}[.,](\d\d|\d{4})\D*$`)
+	threeDecimals = pattern.Lazy(`\.\d{3}`)
+	exponent      = pattern.Lazy(`\d[eE][-+]?\d+$`)
 	// grouped begins with a number that has its commas where any country puts them between thousands.
-	grouped = regexp.MustCompile(`^\D*[1-9]\d{0,2}(,\d{2,3})*,\d{3}($|\D)`)
+	grouped = pattern.Lazy(`^\D*[1-9]\d{0,2}(,\d{2,3})*,\d{3}($|\D)`)
 	// worded is a number with a comma, and what follows it.
-	worded = regexp.MustCompile(`^(\D*\d+(?:,\d+)+(?:\.\d+)?)([^\d,%].*)$`)
+	worded = pattern.Lazy(`^(\D*\d+(?:,\d+)+(?:\.\d+)?)([^\d,%].*)$`)
 	// measured goes on to what was paid for. A measure that is not listed only has its row refused.
-	measured    = regexp.MustCompile(`(?i)^[^,]*,\d{3}(\.\d+)? (hours|hrs|days|km|kg|units|pieces)\b`)
+	measured    = pattern.Lazy(`(?i)^[^,]*,\d{3}(\.\d+)? (hours|hrs|days|km|kg|units|pieces)\b`)
 	otherMark   = strings.NewReplacer(".", ",", ",", ".")
 	apostrophes = strings.NewReplacer("'", " ", "’", " ")
 )
 
 // markOf returns the decimal mark that an amount shows its writer to use, or "" if it could be either.
 func markOf(amount string) string {
-	switch last := lastMark.FindStringSubmatch(amount); {
-	case last == nil, twoReadings.MatchString(amount):
+	switch last := lastMark().FindStringSubmatch(amount); {
+	case last == nil, twoReadings().MatchString(amount):
 		return ""
 	case strings.Count(amount, last[1]) > 1:
 		return otherMark.Replace(last[1])
@@ -60,12 +60,12 @@ func habitsOf(t *sheet.Table) habits {
 			continue
 		}
 		h.decimal[mark] = cmp.Or(h.decimal[mark], row.Line)
-		if !oneDigitOff.MatchString(text) {
+		if !oneDigitOff().MatchString(text) {
 			h.sure[mark] = cmp.Or(h.sure[mark], row.Line)
 		}
 		if other := otherMark.Replace(mark); strings.Contains(text, other) {
 			h.thousands[other] = cmp.Or(h.thousands[other], row.Line)
-		} else if len(lastMark.FindStringSubmatch(text)[2]) > 2 {
+		} else if len(lastMark().FindStringSubmatch(text)[2]) > 2 {
 			h.fine = true
 		}
 	}
@@ -75,11 +75,11 @@ func habitsOf(t *sheet.Table) habits {
 // number rewrites an amount with a decimal point. One like 5.000 has decimals if its asset has three, and otherwise thousands.
 func number(ledger client.Ledger, text string) string {
 	plain := apostrophes.Replace(text)
-	switch two := twoReadings.FindStringSubmatch(text); {
+	switch two := twoReadings().FindStringSubmatch(text); {
 	case two != nil && ledger.Scale < 3:
 		return strings.ReplaceAll(plain, two[1], "")
 	case two != nil:
-		return threeDecimals.ReplaceAllString(strings.ReplaceAll(plain, ",", "."), "${0}0")
+		return threeDecimals().ReplaceAllString(strings.ReplaceAll(plain, ",", "."), "${0}0")
 	case markOf(text) == ",":
 		return otherMark.Replace(plain)
 	}
@@ -97,22 +97,22 @@ func (f *file) bearsOut(ledger client.Ledger, mark string) bool {
 
 func (f *file) amount(ledger client.Ledger, row sheet.Row) (int64, error) {
 	text := row.Cells[amountColumn]
-	switch two := twoReadings.FindStringSubmatch(text); {
+	switch two := twoReadings().FindStringSubmatch(text); {
 	case text == "":
 		return 0, errors.New("it has no amount")
-	case exponent.MatchString(text):
+	case exponent().MatchString(text):
 		return 0, fmt.Errorf("%q has an exponent, so the spreadsheet may have rounded it: format the column as plain numbers", text)
 	case two != nil && !f.bearsOut(ledger, two[1]):
 		return 0, fmt.Errorf("%q can be read in two ways: write it with no mark between thousands, and not with just three decimals", text)
-	case oneDigitOff.MatchString(text) && f.habits.thousands[markOf(text)] != 0:
+	case oneDigitOff().MatchString(text) && f.habits.thousands[markOf(text)] != 0:
 		return 0, fmt.Errorf("%q may have a digit too few or too many, since line %d has %q between thousands: correct one of them", text, f.habits.thousands[markOf(text)], markOf(text))
 	}
 	for _, longer := range row.Longer(amountColumn) {
 		bare := longer
-		if parts := worded.FindStringSubmatch(longer); parts != nil && f.mayEndAmount(parts[2]) {
+		if parts := worded().FindStringSubmatch(longer); parts != nil && f.mayEndAmount(parts[2]) {
 			bare = parts[1]
 		}
-		if _, err := f.Amount(ledger.ID, number(ledger, bare)); err == nil || grouped.MatchString(longer) && !measured.MatchString(longer) {
+		if _, err := f.Amount(ledger.ID, number(ledger, bare)); err == nil || grouped().MatchString(longer) && !measured().MatchString(longer) {
 			return 0, fmt.Errorf("its amount could be %s or %s: put the whole amount in quotation marks, or write it with a point and two decimals", text, longer)
 		}
 	}

@@ -2,11 +2,11 @@ package payroll
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/text/pattern"
 	"example.com/relay/internal/text/sheet"
 )
 
@@ -19,13 +19,13 @@ const (
 )
 
 var (
-	currencyHeading = regexp.MustCompile(`(?i)(^|\PL)(curr?|ccy|devise|moneda|moeda|valuta)($|\PL)|currenc|währung|通貨`)
+	currencyHeading = pattern.Lazy(`(?i)(^|\PL)(curr?|ccy|devise|moneda|moeda|valuta)($|\PL)|currenc|währung|通貨`)
 	// Under these headings, BOB is a person and ALL is everybody.
-	nameHeading = regexp.MustCompile(`(?i)^\PL*((` + whose + `|` + person + `)(['’]s)?\PL*)*((sur|fore|nick|user)?names?|` + person + `)` +
+	nameHeading = pattern.Lazy(`(?i)^\PL*((` + whose + `|` + person + `)(['’]s)?\PL*)*((sur|fore|nick|user)?names?|` + person + `)` +
 		`( of (the )?(` + whose + `|` + person + `)( holder)?| on account| \(?as per id)?\PL*$`)
-	roundNumber = regexp.MustCompile(`(?i)(\pL*)([^\pL\d]*)\b(1(?:\PL?000)+('?s)?)\b[^\pL\d]*(\pL*)`)
+	roundNumber = pattern.Lazy(`(?i)(\pL*)([^\pL\d]*)\b(1(?:\PL?000)+('?s)?)\b[^\pL\d]*(\pL*)`)
 	// A title's round number is a scale where it is announced, as in "in 1,000 KES" and "(x1000)".
-	roundScale = regexp.MustCompile(`(?i)(\bin|\bx|[×(])\s*(1(\PL?000)+s?)\b`)
+	roundScale = pattern.Lazy(`(?i)(\bin|\bx|[×(])\s*(1(\PL?000)+s?)\b`)
 )
 
 // currencies are the places, beside the column for it, where a file may name a currency.
@@ -45,9 +45,9 @@ func (f *file) findCurrencies() error {
 		if unit := f.scaleOf(other.Heading, found); unit != "" && !slices.ContainsFunc(f.Rows, filled) {
 			return fmt.Errorf("%v may give the amounts in %q: write them in full, and take that heading out", other, unit)
 		}
-		if currencyHeading.MatchString(other.Heading) {
+		if currencyHeading().MatchString(other.Heading) {
 			c.headed = append(c.headed, other)
-		} else if !nameHeading.MatchString(other.Heading) {
+		} else if !nameHeading().MatchString(other.Heading) {
 			c.unsure = append(c.unsure, other)
 		}
 	}
@@ -64,14 +64,14 @@ func (f *file) findCurrencies() error {
 // scaleOf returns the scale, if any, of a title that mentions some units.
 func (r Reader) scaleOf(title string, units []string) string {
 	for _, unit := range units {
-		if scale.MatchString(unit) || letterScale.MatchString(unit) {
+		if scale().MatchString(unit) || letterScale().MatchString(unit) {
 			return unit
 		}
 	}
-	if parts := roundScale.FindStringSubmatch(title); parts != nil {
+	if parts := roundScale().FindStringSubmatch(title); parts != nil {
 		return parts[2]
 	}
-	for _, parts := range roundNumber.FindAllStringSubmatch(title, -1) {
+	for _, parts := range roundNumber().FindAllStringSubmatch(title, -1) {
 		before, gap, number, plural, after := parts[1], parts[2], parts[3], parts[4], parts[5]
 		if plural != "" || strings.Contains(gap, ":") || r.unit(term{text: before}) != "" || r.unit(term{text: after}) != "" || beginsCurrency(after) {
 			return number

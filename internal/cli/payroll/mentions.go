@@ -11,21 +11,22 @@ import (
 	"golang.org/x/text/currency"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/text/pattern"
 )
 
 // This file finds the units that some text names: currencies, by code, sign or English name, and scales such as thousands.
 // A unit counts wherever it stands, in a title as in a cell. Only a word with another meaning can be excused, by being part of a name.
 // Do not add to these lists. No list has every word, and understood.go has the payer confirm whatever they miss.
 
-func oneOf(words string) *regexp.Regexp {
-	return regexp.MustCompile(`^(?i:` + strings.Join(strings.Fields(words), "|") + `)$`)
+func oneOf(words string) func() *regexp.Regexp {
+	return pattern.Lazy(`^(?i:` + strings.Join(strings.Fields(words), "|") + `)$`)
 }
 
 const months = `jan(uary)? feb(ruary)? mar(ch)? apr(il)? may june? july? aug(ust)? sep(t|tember)? oct(ober)? nov(ember)? dec(ember)?`
 
 var (
-	word = regexp.MustCompile(`\S+@\S+|\pL{0,3}\p{Sc}|[\pL\pM\d]+`)
-	sign = regexp.MustCompile(`\p{Sc}`)
+	word = pattern.Lazy(`\S+@\S+|\pL{0,3}\p{Sc}|[\pL\pM\d]+`)
+	sign = pattern.Lazy(`\p{Sc}`)
 	// shared, homonym and meanings have between them the names in ISO 4217.
 	shared = oneOf(`bol[ií]vare?s dinars? dirhams? dobras? dollars? francs? guilders? kr[oó]n(a|or|ur|e|er) kwachas? liras? manats? ouguiyas?
 		pesos? pounds reais riy?als? ro?ubles? rupees? shillings? shs f?cfa usd[tc] dola d[oó]lar(es)? dollar[io] yuro доллар\pL* евро`)
@@ -70,21 +71,21 @@ type term struct {
 }
 
 // joinedScale is one that is written as a part of its currency, as in "EURm" and "KES000".
-var joinedScale = regexp.MustCompile(`\b(\pL{3,4}?)(k|m|mn|bn|000s?)\b`)
+var joinedScale = pattern.Lazy(`\b(\pL{3,4}?)(k|m|mn|bn|000s?)\b`)
 
 // leadingScale is a short one before a code, as in "kKES" and "Mio. EUR".
-var leadingScale = regexp.MustCompile(`\b(?:([kmKM])|((?i)mio|mm)\.? )([A-Z]{3})\b`)
+var leadingScale = pattern.Lazy(`\b(?:([kmKM])|((?i)mio|mm)\.? )([A-Z]{3})\b`)
 
 func (r Reader) partScales(text string) string {
-	text = leadingScale.ReplaceAllStringFunc(text, func(w string) string {
-		parts := leadingScale.FindStringSubmatch(w)
+	text = leadingScale().ReplaceAllStringFunc(text, func(w string) string {
+		parts := leadingScale().FindStringSubmatch(w)
 		if code := parts[3]; (inUse[code] || r.isAsset(code)) && r.isPlainUnit(code) && !r.isAsset(w) {
 			return code + " " + parts[1] + parts[2]
 		}
 		return w
 	})
-	return joinedScale.ReplaceAllStringFunc(text, func(w string) string {
-		if parts := joinedScale.FindStringSubmatch(w); r.isPlainUnit(parts[1]) && inCapitals(w[:2]) {
+	return joinedScale().ReplaceAllStringFunc(text, func(w string) string {
+		if parts := joinedScale().FindStringSubmatch(w); r.isPlainUnit(parts[1]) && inCapitals(w[:2]) {
 			return parts[1] + " " + parts[2]
 		}
 		return w
@@ -93,11 +94,11 @@ func (r Reader) partScales(text string) string {
 
 func termsOf(text string) (terms []term) {
 	end := 0
-	for i, place := range word.FindAllStringIndex(text, -1) {
+	for i, place := range word().FindAllStringIndex(text, -1) {
 		t := term{text: text[place[0]:place[1]]}
 		gap := text[end:place[0]]
 		endsNumber := i > 0 && utf8.RuneCountInString(gap) == 1 && unicode.IsDigit(rune(text[end-1]))
-		if endsNumber || !scale.MatchString(t.text) {
+		if endsNumber || !scale().MatchString(t.text) {
 			t.text = strings.TrimFunc(t.text, unicode.IsDigit)
 		}
 		if i > 0 && (gap == " " || gap == "-") {
@@ -109,20 +110,20 @@ func termsOf(text string) (terms []term) {
 }
 
 func isPlain(w string) bool {
-	return w == "" || pay.MatchString(w) || link.MatchString(w) || month.MatchString(w)
+	return w == "" || pay().MatchString(w) || link().MatchString(w) || month().MatchString(w)
 }
 
 // inName reports whether a homonym is part of a name, as in "Li Yuan" and "CAD team", but not "Acme CAD" or "Acme Rand payroll".
 // Nor is one beside another unit, as in "KES million".
 func (r Reader) inName(t term) bool {
-	if r.isPlainUnit(t.previous) || r.isPlainUnit(t.next) || scale.MatchString(t.text) && beginsCurrency(t.next) {
+	if r.isPlainUnit(t.previous) || r.isPlainUnit(t.next) || scale().MatchString(t.text) && beginsCurrency(t.next) {
 		return false
 	}
-	if issuer.MatchString(t.previous) || strings.EqualFold(t.previous, "in") && t.text != "real" {
+	if issuer().MatchString(t.previous) || strings.EqualFold(t.previous, "in") && t.text != "real" {
 		return false
 	}
 	alike := inCapitals(t.previous) == inCapitals(t.text)
-	return !isPlain(t.next) || !isPlain(t.previous) && alike && !pay.MatchString(t.next)
+	return !isPlain(t.next) || !isPlain(t.previous) && alike && !pay().MatchString(t.next)
 }
 
 // beginsCurrency reports whether a word is the first of some currency's full name, as "Kenyan" is.
@@ -133,12 +134,12 @@ func beginsCurrency(w string) bool {
 			return true
 		}
 	}
-	return issuer.MatchString(w)
+	return issuer().MatchString(w)
 }
 
 // isPlainUnit reports whether a word is a currency or a scale, and has no other meaning.
 func (r Reader) isPlainUnit(w string) bool {
-	return w != "" && !homonym.MatchString(w) && !everyday.MatchString(w) && r.unit(term{text: w}) != ""
+	return w != "" && !homonym().MatchString(w) && !everyday().MatchString(w) && r.unit(term{text: w}) != ""
 }
 
 func inCapitals(w string) bool { return w == strings.ToUpper(w) }
@@ -153,16 +154,16 @@ func (r Reader) unit(t term) string {
 	}
 	var counts bool
 	switch {
-	case everyday.MatchString(w):
+	case everyday().MatchString(w):
 		counts = (inCapitals(w) || r.isAsset(w)) && !r.inName(t)
-	case homonym.MatchString(w):
+	case homonym().MatchString(w):
 		counts = !r.inName(t)
-	case inUse[w], r.isAsset(w), meaning(w) != "", shared.MatchString(w), sign.MatchString(w), scale.MatchString(w):
+	case inUse[w], r.isAsset(w), meaning(w) != "", shared().MatchString(w), sign().MatchString(w), scale().MatchString(w):
 		counts = true
 	case inUse[strings.ToUpper(w)], inCapitals(w) && wasCode(w):
 		counts = !r.inName(t)
-	case letterScale.MatchString(w):
-		counts = !homonym.MatchString(t.previous) && r.unit(term{text: t.previous}) != ""
+	case letterScale().MatchString(w):
+		counts = !homonym().MatchString(t.previous) && r.unit(term{text: t.previous}) != ""
 	}
 	if !counts {
 		return ""
@@ -186,7 +187,7 @@ func (r Reader) mayEndAmount(text string) bool {
 		return true
 	}
 	first := terms[0]
-	return pay.MatchString(first.text) || link.MatchString(first.text) || r.unit(first) != ""
+	return pay().MatchString(first.text) || link().MatchString(first.text) || r.unit(first) != ""
 }
 
 // inUse leaves out the codes of the past, many of which are words. It begins with those that the library lacks.

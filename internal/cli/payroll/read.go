@@ -5,11 +5,11 @@ package payroll
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/text/pattern"
 	"example.com/relay/internal/text/sheet"
 	"example.com/relay/internal/wallet/accounts/payee"
 	"example.com/relay/protocol"
@@ -121,8 +121,8 @@ func (r Reader) Read(path string) (*Sheet, error) {
 }
 
 var (
-	likeReceiver = regexp.MustCompile(`\d|:\s*\S`)
-	likeAmount   = regexp.MustCompile(`^(\pL{3} ?|[^\pL\d]*)\d[\d\pZ.,'’]*\PN{0,5}$`)
+	likeReceiver = pattern.Lazy(`\d|:\s*\S`)
+	likeAmount   = pattern.Lazy(`^(\pL{3} ?|[^\pL\d]*)\d[\d\pZ.,'’]*\PN{0,5}$`)
 )
 
 // isRow takes a line for a row if it names a ledger's account, or has something like one and an amount.
@@ -135,7 +135,7 @@ func (r Reader) isRow(cells []string) bool {
 			}
 		}
 	}
-	return likeReceiver.MatchString(cells[receiverColumn]) && likeAmount.MatchString(cells[amountColumn])
+	return likeReceiver().MatchString(cells[receiverColumn]) && likeAmount().MatchString(cells[amountColumn])
 }
 
 // problems are what is wrong with some rows.

@@ -43,7 +43,7 @@ func (r Reader) totalsOf(rows []*Row) (totals Totals) {
 
 func (t total) String() string {
 	number := t.sum.FloatString(t.ledger.Scale)
-	if twoReadings.MatchString(number) {
+	if twoReadings().MatchString(number) {
 		number += "0"
 	}
 	return number + " " + t.ledger.Asset

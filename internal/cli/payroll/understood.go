@@ -2,9 +2,10 @@ package payroll
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"example.com/relay/internal/text/pattern"
 )
 
 // Any text may give a currency or a scale, in any language. So a file is paid unasked only if all its text is on the short
@@ -13,27 +14,27 @@ import (
 var (
 	year  = `(19|20)\d\d`
 	named = `(` + strings.Join(strings.Fields(months), "|") + `)`
-	date  = regexp.MustCompile(`(?i)\b(` + year + `-\d\d(-\d\d)?|\d\d?[./]\d\d?[./]` + year + `|([0-3]?\d )?` + named + `([ -]` + year + `)?|(for|q[1-4]) ` + year + `)\b`)
+	date  = pattern.Lazy(`(?i)\b(` + year + `-\d\d(-\d\d)?|\d\d?[./]\d\d?[./]` + year + `|([0-3]?\d )?` + named + `([ -]` + year + `)?|(for|q[1-4]) ` + year + `)\b`)
 	inert = oneOf(`wages? salar(y|ies) pay(roll|ments?)? bonus(es)? allowances? amounts? net gross advance arrears in of for and the`)
-	gaps  = regexp.MustCompile(`[\s,;:()-]+`)
+	gaps  = pattern.Lazy(`[\s,;:()-]+`)
 	// A heading of names says nothing else only if it has no figure and no sign.
-	onlyWords = regexp.MustCompile(`^[\pL\s_.:'’()-]*$`)
-	aside     = regexp.MustCompile(`[(\[（\p{Sc}]`)
+	onlyWords = pattern.Lazy(`^[\pL\s_.:'’()-]*$`)
+	aside     = pattern.Lazy(`[(\[（\p{Sc}]`)
 	// Names are written so, and Ang, Dola and Lira are people.
-	capitalised = regexp.MustCompile(`^\p{Lu}\p{Ll}+$`)
+	capitalised = pattern.Lazy(`^\p{Lu}\p{Ll}+$`)
 )
 
 // understood reports whether some text has only dates, words of pay, and the code of an asset.
 func understood(text, asset string) bool {
-	return !slices.ContainsFunc(gaps.Split(date.ReplaceAllString(text, " "), -1), func(w string) bool {
-		return w != "" && !inert.MatchString(w) && !strings.EqualFold(w, asset)
+	return !slices.ContainsFunc(gaps().Split(date().ReplaceAllString(text, " "), -1), func(w string) bool {
+		return w != "" && !inert().MatchString(w) && !strings.EqualFold(w, asset)
 	})
 }
 
 // onlyName reports whether a cell under a heading of names has no remark in brackets, and no word that is surely a unit.
 func (r Reader) onlyName(text, asset string) bool {
-	return !aside.MatchString(text) && !slices.ContainsFunc(termsOf(text), func(t term) bool {
-		return !capitalised.MatchString(t.text) && r.isPlainUnit(t.text) && !strings.EqualFold(t.text, asset)
+	return !aside().MatchString(text) && !slices.ContainsFunc(termsOf(text), func(t term) bool {
+		return !capitalised().MatchString(t.text) && r.isPlainUnit(t.text) && !strings.EqualFold(t.text, asset)
 	})
 }
 
@@ -60,7 +61,7 @@ func (f *file) unclear(payments []*Row, totals Totals) (quoted []string) {
 	}
 	ofNames := make([]bool, len(f.Others))
 	for i, other := range f.Others {
-		if ofNames[i] = nameHeading.MatchString(other.Heading) && onlyWords.MatchString(other.Heading); !ofNames[i] {
+		if ofNames[i] = nameHeading().MatchString(other.Heading) && onlyWords().MatchString(other.Heading); !ofNames[i] {
 			note(other.Heading, common, f.HeaderLine)
 		}
 	}

@@ -1,10 +1,11 @@
 package auth
 
 import (
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
+
+	"example.com/relay/internal/text/pattern"
 )
 
 // An interval is an ISO 8601 repeating interval: the periods in which a grant's limit starts afresh.
@@ -17,15 +18,15 @@ type interval struct {
 const endless = 1 << 62
 
 var (
-	intervalSyntax = regexp.MustCompile(`^R(-1|\d{0,9})/([^/]+)/([^/]+)$`)
-	durationSyntax = regexp.MustCompile(`^P(?:(\d{1,3})Y)?(?:(\d{1,4})M)?(?:(\d{1,4})W)?(?:(\d{1,5})D)?` +
+	intervalSyntax = pattern.Lazy(`^R(-1|\d{0,9})/([^/]+)/([^/]+)$`)
+	durationSyntax = pattern.Lazy(`^P(?:(\d{1,3})Y)?(?:(\d{1,4})M)?(?:(\d{1,4})W)?(?:(\d{1,5})D)?` +
 		`(?:T(?:(\d{1,6})H)?(?:(\d{1,8})M)?(?:(\d{1,9})S)?)?$`)
 )
 
 // parseInterval takes R[n]/START/DURATION, R[n]/START/END or R[n]/DURATION/END.
 // Rn is n periods in all, the stricter of its two readings.
 func parseInterval(text string) (v interval, ok bool) {
-	parts := intervalSyntax.FindStringSubmatch(text)
+	parts := intervalSyntax().FindStringSubmatch(text)
 	if parts == nil {
 		return v, false
 	}
@@ -41,7 +42,7 @@ func parseInterval(text string) (v interval, ok bool) {
 	if v.anchor, err = time.Parse(time.RFC3339, from); err != nil {
 		return v, false
 	}
-	if fields := durationSyntax.FindStringSubmatch(to); fields != nil {
+	if fields := durationSyntax().FindStringSubmatch(to); fields != nil {
 		n := func(i int) int64 { n, _ := strconv.ParseInt(fields[i], 10, 64); return n }
 		v.months, v.seconds = 12*n(1)+n(2), (((7*n(3)+n(4))*24+n(5))*60+n(6))*60+n(7)
 	} else if end, err := time.Parse(time.RFC3339, to); err == nil {

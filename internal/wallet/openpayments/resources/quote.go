@@ -8,12 +8,12 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/text/pattern"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
@@ -116,13 +116,13 @@ func (s *Server) createQuote(r *call.Request) (any, error) {
 	return q.view(s.site), p.Read(r, func(state.View) error { return nil })
 }
 
-var idSyntax = regexp.MustCompile(`^[\w-]{1,64}\.[\w-]{1,64}$`)
+var idSyntax = pattern.Lazy(`^[\w-]{1,64}\.[\w-]{1,64}$`)
 
 // readInvoice asks a bill's wallet about it, and returns that with the bill's ID.
 func (s *Server) readInvoice(r *call.Request, url string) (_ invoice, id string, _ error) {
 	var public struct{ Relay invoice }
 	listers, id := s.site.Listed(url, "incoming-payments")
-	if listers == nil || !idSyntax.MatchString(id) {
+	if listers == nil || !idSyntax().MatchString(id) {
 		return public.Relay, "", call.Invalid("the receiver must be an incoming payment at a wallet of this network")
 	}
 	err := s.site.Fetch(r.Context(), r.Source, url, true, &public)
