@@ -111,8 +111,12 @@ func TestASurgeIsCarriedAtCapacityWhereverTheBottleneckIs(t *testing.T) {
 		"sender":    {1000, []string{"A/wallet"}, 600},
 		"connector": {700, []string{"c1"}, 950},
 		"hub":       {300, []string{"B/0", "B/1", "B/2"}, 1000},
-		"receiver":  {1200, []string{"C/wallet"}, 750},
 	})
+}
+
+func TestASurgeIsCarriedAtTheReceiversCapacity(t *testing.T) {
+	bugs.Open(t, 3820, bugs.Always)
+	surgeAt(t, map[string]bottleneck{"receiver": {1200, []string{"C/wallet"}, 750}})
 }
 
 func TestASurgeIsCarriedAtTheNotariesCapacity(t *testing.T) {

@@ -52,7 +52,7 @@ type Gate[P any] struct {
 
 // New returns a gate that is open.
 func New[P any]() *Gate[P] {
-	return &Gate[P]{spares: Spare, times: times{usualTook: calmTarget}, lanes: map[string]*lane[P]{}, accounts: map[string]*Account[P]{}}
+	return &Gate[P]{spares: Spare, times: times{usualTook: leastUsual}, lanes: map[string]*lane[P]{}, accounts: map[string]*Account[P]{}}
 }
 
 // Size is how many credits the wallet has.

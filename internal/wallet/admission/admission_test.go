@@ -30,7 +30,7 @@ func (b *bench) letIn() (first *Place[*payment]) {
 	for range b.Stuck(b.now) {
 	}
 	for p, ok := b.Next(b.now); ok; p, ok = b.Next(b.now) {
-		b.Expect(&p.Place, 0)
+		b.Expect(&p.Place, 0, 0)
 		first = cmp.Or(first, &p.Place)
 	}
 	return first

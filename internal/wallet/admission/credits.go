@@ -23,6 +23,10 @@ const (
 	// longestHold is when a payment loses its credit in any case, since it may never arrive.
 	longestHold = 20 * time.Second
 
+	// A lane that refuses orders spreads its credits over the time that a payment takes, at paceGain percent of that pace. Payments that end
+	// together would otherwise begin together, and travel as a convoy that leaves every node idle while it is at the others.
+	paceGain = 125
+
 	// whole is the weight of a credit. A payment over a distance needs only a part of one.
 	whole = 1 << 10
 )
@@ -34,6 +38,7 @@ type lane[P any] struct {
 	holders      flow.Ring[entrant[P]] // Oldest first. Some have since given their credits back.
 	distance     time.Duration         // A moving average of what distance and commits need.
 	slope        slope
+	quota        int // How many more may begin before the next review, if it is refusing orders.
 
 	took, usualTook time.Duration // Moving averages of its payments' times: of the latest, and of those while it had no line.
 
@@ -52,6 +57,7 @@ func (g *Gate[P]) weight(l *lane[P], distance time.Duration) int {
 
 // free is how many more payments a lane has credits for. Beyond its own, it may borrow what the wallet has left, up to the spare.
 // While its payments are prompt it may have one more than it has earned, so that slow lanes cannot shut it out.
+// So may one whose orders have waited for long, since only a payment can show that it is prompt again.
 func (g *Gate[P]) free(now protocol.Instant, l *lane[P]) int {
 	own, spare := l.earned-l.used, g.spare()*whole
 	if l.stalled {
@@ -62,8 +68,11 @@ func (g *Gate[P]) free(now protocol.Instant, l *lane[P]) int {
 		return max(spare-g.stalled, 0) / whole
 	}
 	borrowed := min(own, g.earned-g.used+g.stalled) + spare
-	if !l.slow {
+	if !l.slow || l.waiting > 0 && now.Sub(l.entered) > stallTime {
 		own += whole
+	}
+	if l.refusing > 0 && l.distance < Target { // A long way has its convoys further apart than we remember.
+		return min(max(own, borrowed, 0)/whole, max(l.quota, 0))
 	}
 	return max(own, borrowed, 0) / whole
 }
@@ -88,7 +97,7 @@ func (g *Gate[P]) take(now protocol.Instant, p *Place[P]) {
 		g.fresh = now.Add(Target)
 	}
 	if now < g.fresh {
-		g.earn(l, l.rate+1/g.memory().Seconds())
+		g.earn(l, l.rate+1/rateMemory.Seconds())
 	}
 	if g.used == 0 {
 		g.ended = now
@@ -98,6 +107,7 @@ func (g *Gate[P]) take(now protocol.Instant, p *Place[P]) {
 	}
 	g.weigh(p, g.weight(l, l.distance))
 	p.entered, p.ahead, l.entered = now, l.holders.Len(), now
+	l.quota--
 	l.holders.Push(entrant[P]{p, now})
 }
 
@@ -127,15 +137,13 @@ func (g *Gate[P]) setStalled(l *lane[P], stalled bool) {
 	l.stalled = stalled
 }
 
-func (g *Gate[P]) memory() time.Duration { return rateMemory + g.stretch }
-
 // end counts a payment that has come to its end with its credit. One that is very late counts for
 // less, or those that end together would earn as many credits as they had held, however long they took.
 func (g *Gate[P]) end(now protocol.Instant, p *Place[P]) {
 	l := p.lane
 	l.ended, g.ended, g.fresh = now, now, 0
 	g.setStalled(l, false)
-	g.earn(l, l.rate+1/max(g.memory(), now.Sub(p.entered)-p.distance-l.slope.slowness-g.Lag()).Seconds())
+	g.earn(l, l.rate+1/max(rateMemory, now.Sub(p.entered)-p.distance-l.slope.slowness-g.Lag()).Seconds())
 }
 
 // recall takes back the credits of a lane's payments that began before some time.
@@ -157,6 +165,7 @@ func (g *Gate[P]) reviewCredits(now protocol.Instant, l *lane[P], elapsed time.D
 	if l.waiting == 0 && g.refusing == 0 {
 		l.usualTook += time.Duration(float64(l.took-l.usualTook) * float64(elapsed) / float64(usualMemory))
 	}
-	l.usualTook = min(l.usualTook, l.took+surgeQueue)
-	g.earn(l, l.rate/(1+float64(elapsed)/float64(g.memory())))
+	l.usualTook = min(l.usualTook, l.took+noQueue)
+	l.quota = min(max(l.quota, 0), fewSpare) + int(elapsed*time.Duration(l.earned/whole+g.spare())*paceGain/100/min(max(l.took, ReviewEvery), g.target())) + 1
+	g.earn(l, l.rate/(1+float64(elapsed)/float64(rateMemory)))
 }

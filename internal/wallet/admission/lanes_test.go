@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
@@ -15,6 +16,7 @@ type road struct {
 	perSecond int           // Are ordered.
 	fixed     time.Duration // Zero if nothing arrives.
 	told      time.Duration // The part of that which the listings show.
+	beats     time.Duration // And the part that its further hops take.
 	capacity  int           // In a second, or zero for no end.
 	sender    string        // Empty for a new one each time.
 
@@ -63,7 +65,7 @@ func (w *town) letIn() {
 	}
 	for p, ok := w.Next(w.now); ok; p, ok = w.Next(w.now) {
 		r := p.road
-		w.Expect(&p.Place, r.told)
+		w.Expect(&p.Place, r.told, r.beats)
 		w.Saved(&p.Place)
 		if r.free = max(r.free, w.now); r.capacity > 0 {
 			r.free = r.free.Add(time.Second / time.Duration(r.capacity))
@@ -222,5 +224,43 @@ func TestARiseInDemandThatMeetsNoQueueIsNotRefused(t *testing.T) {
 				t.Errorf("at %d a second on a road of %v, %v; and beside it, %v", perSecond, fixed, &r.tally, &other.tally)
 			}
 		}
+	}
+}
+
+func TestALongRouteKeepsItsCreditsInASurge(t *testing.T) {
+	beats := Beats(6, protocol.LongestLedgerBeat, protocol.LongestLedgerBeat)
+	w, swamped, long := newTown(), &road{name: "B", perSecond: 500, fixed: quick, capacity: 1000}, &road{name: "C", perSecond: 1000, fixed: Target + beats, beats: beats}
+	w.Step(2 * OverStrain)
+	w.run(10*time.Second, swamped, long)
+	swamped.perSecond = 5000
+	if w.run(10*time.Second, swamped, long); long.refused > 0 {
+		t.Error(&long.tally)
+	}
+}
+
+func TestAStarvedMachineIsGivenNoMoreToDoThanAFullOne(t *testing.T) {
+	most := func(strain node.Strain) int {
+		w, r := newTown(), &road{perSecond: 2000, fixed: 2 * quick, capacity: 1000}
+		w.Step(strain)
+		w.Step(2 * swampedWait)
+		w.Step(2 * swampedWait)
+		w.run(10*time.Second, r)
+		return r.most
+	}
+	if starved, full := most(20*OverStrain), most(2*OverStrain); starved > full {
+		t.Errorf("%d were under way at once, and on a full machine %d", starved, full)
+	}
+}
+
+func TestOrdersDoNotWaitForEverInALaneThatWasOnceSlow(t *testing.T) {
+	w, busy, sparse := newTown(), &road{name: "B", perSecond: 3000, fixed: quick, capacity: 1000}, &road{name: "C", fixed: quick}
+	w.run(5*time.Second, busy)
+	w.spares = 0
+	p := &ride{road: sparse}
+	w.Open(&p.Place, p, "someone", sparse.name)
+	p.lane.slow, p.lane.entered = true, w.now
+	w.Join(w.now, &p.Place)
+	if w.run(2*stallTime, busy); sparse.paid == 0 {
+		t.Error("it is still waiting")
 	}
 }

@@ -79,7 +79,7 @@ func (m *machine) offer(d time.Duration, perSecond float64) *tally {
 
 func (m *machine) letIn(g *Gate[*trip]) {
 	for p, ok := g.Next(m.now); ok; p, ok = g.Next(m.now) {
-		g.Expect(&p.Place, 0)
+		g.Expect(&p.Place, 0, 0)
 		g.Saved(&p.Place)
 		p.begun = true
 	}

@@ -60,7 +60,7 @@ func (g *Gate[P]) Lag() time.Duration { return g.strain.Lag() }
 
 // starved reports whether the machine is far short of CPU, and payments show it.
 func (g *Gate[P]) starved() bool {
-	return g.Lag() >= starvedLag && (g.lasting > swampedWait || g.used > 0 && (g.took > calmTarget || g.reviewed.Sub(g.ended) > stallTime))
+	return g.Lag() >= starvedLag && (g.lasting > swampedWait || g.used > 0 && (g.took > mostTarget || g.reviewed.Sub(g.ended) > stallTime))
 }
 
 // Leeway is how much longer a peer may take before it is asked after, or blamed. To do either in overload would only add to its work.
@@ -100,7 +100,7 @@ func (g *Gate[P]) EndRound(now protocol.Instant) {
 
 	pressure := Calm
 	switch {
-	case g.lasting > swampedWait && (g.refusing > 0 || g.open > swampedOpen || g.stretch > 0):
+	case g.lasting > swampedWait && (g.refusing > 0 || g.open > swampedOpen || g.starved()):
 		pressure = Swamped
 	case g.refusing > 0:
 		pressure = Overloaded

@@ -189,14 +189,20 @@ func (g *Gate[P]) giveTurn(l *lane[P]) {
 // Expect says that a payment is being locked, and what distance and commits need of its time.
 // Strangers' listings say how much, so it is bounded.
 // A short one counts for less, down to nothing, so that load which has crept into the figures earns no credits.
-func (g *Gate[P]) Expect(p *Place[P], d time.Duration) {
+// A route's beats count in full, or short routes would take the credits of long ones.
+func (g *Gate[P]) Expect(p *Place[P], d, beats time.Duration) {
 	const unnoticed = 500 * time.Millisecond
 	l := p.lane
-	p.distance = min(d, max(2*d-unnoticed, 0), 2*MaxTransit)
+	p.distance = min(d, max(2*d-unnoticed, 0), 2*MaxTransit) + beats
 	g.usual += (p.distance - g.usual) / 16
 	if l.distance += (p.distance - l.distance) / 4; p.weight > 0 {
 		g.weigh(p, g.weight(l, p.distance))
 	}
+}
+
+// Beats is what a route spends on the ledgers' beat and the notaries', beyond what three hops do if those are the same.
+func Beats(hops int, entries, answers time.Duration) time.Duration {
+	return (time.Duration(max(hops-3, 0))*entries + max(answers-entries, 0)) / 2
 }
 
 // Usual is what distance and commits have lately needed of a payment's time.

@@ -9,18 +9,23 @@ import (
 // This file says how long payments may take, beyond what their distance needs.
 
 const (
-	// calmTarget applies as a rule. An order that is held back is late anyway, and what counts is to carry the most.
-	calmTarget = 800 * time.Millisecond
-	// While a surge is being refused, payments may take surgeQueue more than they usually do, and at least Target.
-	// The spare credits and a short line add to that, and the slowest payments still have room in their second.
-	Target     = 450 * time.Millisecond
-	surgeQueue = 100 * time.Millisecond
-	// slowTarget is for a usual demand that is refused. The network may have become slower, and then needs longer queues to carry as much.
-	slowTarget = 650 * time.Millisecond
-	quickRoute = 300 * time.Millisecond
-	// A machine that is also far short of CPU can pay nothing promptly, and carries most in large batches.
-	// There the target is longer by up to mostStretch.
-	mostStretch = 1200 * time.Millisecond
+	// The target is the usual time and a queue. The usual time counts as at least what the longest beat makes it, since a surge brings that beat.
+	leastUsual = 400 * time.Millisecond
+	// calmQueue applies as a rule: an order that is held back is late anyway. But a longer one would carry no more, since lateness makes work.
+	calmQueue = 350 * time.Millisecond
+	// shortQueue keeps the slowest payments within their second while orders are refused.
+	shortQueue = 150 * time.Millisecond
+	// slowQueue is for a usual demand that is refused. The network may have become slower, and then needs longer queues to carry as much.
+	slowQueue  = 200 * time.Millisecond
+	mostTarget = 800 * time.Millisecond
+	// On a full machine an order spends longer by fullWait before it has a credit, and after it has given that back.
+	fullWait = 50 * time.Millisecond
+
+	// Target is about what a payment takes on a busy network that has room. A time within noQueue of the usual shows no queue.
+	Target  = 450 * time.Millisecond
+	noQueue = 100 * time.Millisecond
+	// Credits are helped to grow on routes that take between these.
+	quickRoute, slowRoute = 300 * time.Millisecond, 650 * time.Millisecond
 )
 
 // times are what a wallet's payments take, beyond what their distance needs.
@@ -28,34 +33,29 @@ type times struct {
 	took      time.Duration // A moving average,
 	timed     int           // of so many.
 	usualTook time.Duration // The same with no queue. It falls quickly, and rises slowly, and never in overload.
-	stretch   time.Duration
 }
 
+// target is short in a surge on a full machine even before we refuse, or the busiest wallets alone would make room for all the others.
 func (g *Gate[P]) target() time.Duration {
+	usual := max(g.usualTook, leastUsual)
 	switch {
-	case g.refusing == 0 || g.stretch > 0:
-		return calmTarget + g.stretch
-	case g.surge():
-		return max(min(max(g.usualTook+surgeQueue, Target), calmTarget)-g.ownQueue(), Target/2)
+	case g.surge() && g.Lag() > 0:
+		return min(usual+shortQueue-fullWait, mostTarget)
+	case g.refusing == 0:
+		return min(usual+calmQueue, mostTarget)
+	case g.surge(): // The wait of our own inputs comes off it, since incoming payments wait there too.
+		return max(min(usual+shortQueue, mostTarget)-2*time.Duration(g.lasting), Target/2)
 	}
-	return slowTarget
-}
-
-// ownQueue is how long the wallet's inputs wait for each other. It comes off the target, since incoming payments wait there too.
-func (g *Gate[P]) ownQueue() time.Duration {
-	if g.Lag() > 0 {
-		return 0 // They wait for a CPU.
-	}
-	return time.Duration(g.lasting)
+	return min(usual+slowQueue, mostTarget)
 }
 
 // unqueued reports whether payments are as quick as ever.
-func (t *times) unqueued() bool { return t.took < min(t.usualTook+surgeQueue, Target) }
+func (t *times) unqueued() bool { return t.took < min(t.usualTook+noQueue, Target) }
 
 // hasHeadroom reports whether a lane's orders wait only because its credits have yet to grow: its payments are as quick as ever, on a machine that is not full.
 // On a quick route credits grow fast enough unaided, and to help them would only let more of a surge in.
 func (g *Gate[P]) hasHeadroom(l *lane[P]) bool {
-	usual := min(l.usualTook+surgeQueue, slowTarget)
+	usual := min(l.usualTook+noQueue, slowRoute)
 	return g.refusing == 0 && g.Lag() == 0 && l.usualTook > quickRoute && l.took < usual && g.reviewed.Sub(l.ended) < usual+l.distance
 }
 
@@ -76,12 +76,7 @@ func (g *Gate[P]) time(now protocol.Instant, p *Place[P]) {
 }
 
 func (g *Gate[P]) reviewTimes(now protocol.Instant, elapsed time.Duration) {
-	if g.Lag() >= starvedLag && (g.stretch > 0 || g.starved()) && !g.surge() && now >= g.warm {
-		g.stretch = min(g.stretch+2*elapsed, mostStretch)
-	} else {
-		g.stretch = max(g.stretch-4*elapsed, 0)
-	}
-	change := float64(min(g.took, calmTarget)-g.usualTook) * float64(elapsed)
+	change := float64(min(g.took, mostTarget)-g.usualTook) * float64(elapsed)
 	switch {
 	case now.Sub(g.ended).Abs() > elapsed:
 	case change < 0:
@@ -113,7 +108,7 @@ func (s *slope) add(ahead int, took time.Duration) {
 	s.sum, s.count = sample{}, 0
 	differ := func(a, b, times float64) bool { return a > b*times || b > a*times }
 	switch {
-	case mean.took < float64(calmTarget), differ(mean.took, s.mark.took, longer):
+	case mean.took < float64(mostTarget), differ(mean.took, s.mark.took, longer):
 		s.mark, s.slowness, s.flat = mean, 0, false
 	case differ(mean.ahead, s.mark.ahead, more):
 		if s.flat {

@@ -45,7 +45,7 @@ func (m *mill) run(d time.Duration, offered int) (waiting int, transit time.Dura
 		}
 		for p := m.next(); p != nil; p = m.next() {
 			m.waiting--
-			m.gate.Expect(&p.place, m.distance)
+			m.gate.Expect(&p.place, m.distance, 0)
 			transit = m.base + m.each*time.Duration(len(m.inside))
 			m.inside, m.due = append(m.inside, p), append(m.due, m.now.Add(transit))
 		}

@@ -48,7 +48,7 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 // lock has our ledger make an attempt's first escrow.
 func (s *Sender) lock(p *payment, a *protocol.Attempt, request *preparation) {
 	s.market.Chosen(p.plan)
-	s.gate.Expect(&p.place, p.plan.Delay.Locked[p.how]+p.plan.Delay.Receipt)
+	s.gate.Expect(&p.place, p.plan.Delay.Locked[p.how]+p.plan.Delay.Receipt, admission.Beats(len(p.Hops), s.home.Beat(), s.home.AnswerBeat()))
 	s.setTerms(p, &a.Terms, a.ID)
 	p.unsent = a.Locks
 	p.Failure, p.writer, p.agreed = failure{}, s.config.Self().Reader(s.now).Key(), p.asked
