@@ -20,8 +20,9 @@ const (
 	// A replica that waits for a CPU while it follows would wait for so many in each round if it led.
 	waitsPerRound = 25
 
-	// After a sign of trouble the replicas time each other for inquiryTicks, once in pulseTicks.
-	inquiryTicks, pulseTicks = 20, 2
+	// After a sign of trouble the replicas time each other for inquiryTicks.
+	inquiryTicks                   = 20
+	leastPulseGap, longestPulseGap = 2 * TickEvery, 15 * TickEvery
 	// A flood follows the lead. So for excuseTicks after one replica has handed over for its pace, the next blames the load.
 	excuseTicks = 600
 	// usualMemory is the time over which a slow commit becomes usual, and no sign of trouble.
@@ -41,6 +42,7 @@ type laggard struct {
 	awaitedAt   protocol.Instant
 	usualCommit time.Duration
 
+	pulsedAt                protocol.Instant
 	inquiryTick, excuseTick int // When each ends.
 }
 
@@ -100,10 +102,11 @@ func (g *Group) tickLaggard() {
 	if g.ticks >= g.inquiryTick {
 		return
 	}
-	if g.ticks%pulseTicks == 0 || late > 0 {
+	heir, trip := g.soundest(), g.trip()
+	if g.now.Sub(g.pulsedAt).Abs() >= g.pulseGap() {
+		g.pulsedAt = g.now
 		g.takePulses()
 	}
-	heir, trip := g.soundest(), g.trip()
 	switch {
 	case heir == nil:
 	case late > 2*heir.slowness+paceMargin && g.waste(gap, heir, "processor"), trip > 2*heir.slowness+paceMargin && g.waste(gap, heir, "line"):
@@ -122,6 +125,17 @@ func (g *Group) waste(d time.Duration, heir *peer, slow string) bool {
 	g.wasted = 0
 	g.handTo(heir)
 	return true
+}
+
+// pulseGap is long while every follower is slow too, or would be as leader. More messages would then only make them slower.
+func (g *Group) pulseGap() time.Duration {
+	gap := longestPulseGap
+	for p := range g.members {
+		if !p.excuses {
+			gap = min(gap, 8*p.slowness)
+		}
+	}
+	return max(gap, leastPulseGap)
 }
 
 func (g *Group) takePulses() {
@@ -144,7 +158,7 @@ func (g *Group) hearPulse(p *peer, m *Pulse) {
 	}
 }
 
-func (g *Group) timed(p *peer) bool { return p.trip > 0 && g.ticks-p.heardTick < inquiryTicks/2 }
+func (g *Group) timed(p *peer) bool { return p.trip > 0 && g.ticks-p.heardTick < inquiryTicks }
 
 // trip is how long it has lately taken to hear from a majority, or zero if that is not known.
 func (g *Group) trip() (least time.Duration) {
