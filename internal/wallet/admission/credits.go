@@ -166,6 +166,6 @@ func (g *Gate[P]) reviewCredits(now protocol.Instant, l *lane[P], elapsed time.D
 		l.usualTook += time.Duration(float64(l.took-l.usualTook) * float64(elapsed) / float64(usualMemory))
 	}
 	l.usualTook = min(l.usualTook, l.took+noQueue)
-	l.quota = min(max(l.quota, 0), fewSpare) + int(elapsed*time.Duration(l.earned/whole+g.spare())*paceGain/100/min(max(l.took, ReviewEvery), g.target())) + 1
+	l.quota = min(max(l.quota, 0), fewSpare) + int(elapsed*time.Duration(l.earned/whole+g.spare())*paceGain/100/min(max(l.took, time.Millisecond), g.target())) + 1
 	g.earn(l, l.rate/(1+float64(elapsed)/float64(rateMemory)))
 }

@@ -11,7 +11,7 @@ import (
 const (
 	// The target is the usual time and a queue. The usual time counts as at least what the longest beat makes it, since a surge brings that beat.
 	leastUsual = 400 * time.Millisecond
-	// calmQueue applies as a rule: an order that is held back is late anyway. But a longer one would carry no more, since lateness makes work.
+	// As a rule the target is the most, since an order that is held back is late anyway. But lateness makes work, so a full machine has only calmQueue.
 	calmQueue = 350 * time.Millisecond
 	// shortQueue keeps the slowest payments within their second while orders are refused.
 	shortQueue = 150 * time.Millisecond
@@ -41,6 +41,8 @@ func (g *Gate[P]) target() time.Duration {
 	switch {
 	case g.surge() && g.Lag() > 0:
 		return min(usual+shortQueue-fullWait, mostTarget)
+	case g.refusing == 0 && g.Lag() == 0:
+		return mostTarget
 	case g.refusing == 0:
 		return min(usual+calmQueue, mostTarget)
 	case g.surge(): // The wait of our own inputs comes off it, since incoming payments wait there too.
