@@ -6,7 +6,7 @@
 - Found by: a review
 - Tests: `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing`, `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap`, `TestAStarvedNetworkCostsNoConnectorAUniversalPayment`
 
-**Why it is not yet a limit.** An independent review found that the argument at the end holds for a stall from outside. It is a limit only once Relay's own load cannot bring the delay about, and [bug 3641](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) may be such a case.
+**Why it is not yet a limit.** An independent review found that the argument at the end holds for a stall from outside. It is a limit only once Relay's own load cannot bring the delay about, and [bug 3641](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) was such a case. That is fixed, but a flood beside a ledger that has a twentieth of a core still delays a claim by up to 3.5 s, of a gap of over 7. Whether that counts as Relay's own load awaits a review.
 
 **How it showed.** This is item K6 of a review of 4ac16274, which read the journal and ran nothing. An honest connector loses universal payments when its machine or a ledger's is starved, up to half of an account by default.
 
@@ -36,7 +36,7 @@ The origin also claims nothing once the hop before the last has expired, so on a
 We then let the origin claim after the later hop's expiry, if its last look showed that hop executed. The connector still lost, and we did not trace why, so the change was not kept. Nothing shows that this case cannot be mended.
 
 **Relay's own load.** That once added to such a stall: [bug 3431](3431-a-starved-start-loses-universal-payments.md). Now a wallet sends nothing after payments that have not arrived, and a connector stops paying out once news or a claim has used half of its gap, whatever wallets do.
-The last test starves a connector or a hub under wallets that keep to their credits, and under wallets that do not. That is evidence, and no proof for every load: [one flood on a full machine](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) has cost a payment, and that bug is open.
+The last test starves a connector or a hub under wallets that keep to their credits, and under wallets that do not. That is evidence, and no proof for every load: [one flood on a full machine](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) cost a payment before its leader's rounds were bounded.
 
 **What the user sees, and what to do.** The connector logs `lost money` for each payment, with its cause, and counts it in its status. At most `universal_percent` of an account is at stake. The receiver is paid once, and the sender is refunded.
 The second test checks the cap and the reports. A connector that cannot bear this sets a longer `downtime`, a lower `universal_percent`, or `atomic_only`.

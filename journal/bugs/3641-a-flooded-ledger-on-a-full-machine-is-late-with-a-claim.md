@@ -1,17 +1,17 @@
 # 3641. A ledger that is flooded on a machine with no CPU left keeps changing its leader, and a claim is late
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: five attackers that share eight cores with the 470 nodes that they flood
 - Found by: a benchmark
-- Tests: `TestAFloodOnAFullMachineCostsNoConnectorMoney`
+- Tests: `TestAStarvedLeaderUnderAFloodKeepsItsPlaceAndTakesClaims`, `TestAnOverdueRoundEndsWithWhatIsFavoured`, `TestAFewClaimsOvertakeOnceTheyAreOverdue`, `TestAFloodOnAFullMachineCostsNoConnectorMoney`
 
 **How it showed.** In two runs of `flood --seed 7 --seconds 150` on eight cores, a connector lost one universal payment, and logged it. The news and the claim took 19 and 15 s, and had 13 and 11.
 Both were in the last phase, when all attackers work together, and on the ledger that its own wallet floods. The first run shared its cores with a build, and had [longer rests](../credits.md) between rounds. The second had neither.
 
 **In short.** That ledger ran far outside its published bounds, and then took no claim through two elections in a row. The rules that allowed this are those of f2ee2c13.
 But newer code settles later in this flood, and that is unlikely to be noise. **It may be a regression, and no commit has been shown to be the cause.**
-What follows comes from both runs' logs, the second run's history and the code. Nothing was run again. Times are in seconds from a run's start.
+The next four sections come from both runs' logs, the second run's history and the code. Times are in seconds from a run's start.
 
 ## Why the leader kept changing
 
@@ -74,17 +74,39 @@ Two losses in four runs, against none in three, prove nothing. But the other col
 | Carrying overdue verdicts | It can put 256 reads ahead of a claim that is not pressing. But the connector had paid out on none of the 678 pieces of dust that were overdue, so it probably made few or none. |
 | Runs' marks, counts, shortages and the log's queue | Nothing in the record points at them. The first is one write at a start, and the second is a few additions for each message. We did not read the last two closely. |
 
-## What to try
+## The cause, measured
 
-1. **Keep a slow leader that is making progress.** This is the most promising fix, since the old leader was still executing claims within 3 s, and replacing it stopped them for 9 s. A leader whose rounds near its followers' patience should end a round by the wall clock, after its replicas and the pressing claims. Today a starved node charges an input at most 50 µs, however long it took, so a round has no such bound. That rule has its own reason, in `node/pace.go`. Longer patience would bring back bug 861.
-2. **Let a claim overtake at once while its connector has few unanswered.** That might have saved the second payment, but not the first.
-3. **Find the two steps.** Run `flood` several times on each side of the signatures' file, the obstacles and the credits, and with the old hold for notaries put back. Keep the nodes' logs, and count elections.
+The last phase of `flood` on the small network, on three cores, shows it in 40 s. We timed the parts of every round of over 300 ms.
+The flooded leader had about a twentieth of a core. Its longest round took 1,865 ms, of which 84 were its own work: 1,260 went on its inputs and 582 on the round's end, when it logs, applies and reads.
+So no input was dear. A round's work was bounded in bytes and escrows, for a whole core, and nothing bounded it by the clock. A round also has only one tick, so a slow leader sent heartbeats in every other one.
+
+## The fix
+
+- A replica's turns end once its next tick is due. It then still reads the pressing claims, and a little from the other replicas.
+- After a long round a replica puts less into the next: smaller entries, fewer reads and shorter pages, down to a sixteenth. Reserved claims keep their whole part of an entry. On a starved machine it begins with a fifth, so a new leader's first rounds are short too.
+- A tick that comes late sends heartbeats.
+- A connector with under 16 claims unanswered presses each once its answer is overdue.
+
+Followers are no more patient than before, so [bug 861](861-starved-failover.md) stays fixed.
+
+| Run | Code | Elections on flooded ledgers | Longest round | Warnings of a claim over half its gap | Lost | Latest settlement |
+|---|---|---|---|---|---|---|
+| Small, three cores, seed 7, 36 s | Before | 2 on one ledger alone | 1,865 ms | 28 | 0 | 5.1 s |
+| | After | 0 | 919 ms | 0 | 0 | 3.1 s |
+| The same, seed 8, 60 s | Before | 5 | | 35 | 0 | 8.4 s |
+| | After | 0 | | 8 | 0 | 3.6 s |
+| `flood --seed 7 --seconds 150`, eight cores | Before, two runs | 5 and 4 | | | 1 and 1 | 13.7 and 9.2 s |
+| | After | 0 | | 0 | 0 | 17.8 s |
+
+These are single runs. The "after" runs pressed up to 256 claims, and not 16. A portion of at least an eighth, for rounds over 300 ms, did no better in one run.
+
+**What remains.** With a twentieth of a core the slowest claim still took 3.5 s at the leader, and 99% took under 1.7 s. A third went on having a majority confirm the time, and most of the rest on the commit.
+Such a ledger is outside the bounds that it publishes, and its refunds are late: in the last run they were later than before. A claim that came with less than that to spare would still be lost, which is [bug 2406](2406-a-starved-connector-loses.md).
+Give a ledger's replicas processors that its peers cannot use. A ledger that cannot have them should publish a longer `commit` and `failover`.
 
 A new leader must not put off expiries to wait for claims: the time would come out of the previous connector's gap, as in [bug 2142](2142-a-hop-stamped-before-its-incoming-escrow.md).
 
-**What to do until then.** Give a ledger's replicas processors that its peers cannot use. A ledger that cannot have them should publish a longer `commit` and `failover`.
-
-**On 32 cores,** which `flood` is meant for, it has not shown. Seeds 7 to 9 ran for 150 s, by turns. No run lost a payment, or had a claim take half of its gap. Each failed with one `attack_missed`, before and after.
+**On 32 cores,** which `flood` is meant for, it never showed. Seeds 7 to 9 ran for 150 s, by turns. No run lost a payment, or had a claim take half of its gap. Each failed with one `attack_missed`, before and after.
 
 | Seed | p99 at f2ee2c13 | At 52039184 | Bystanders within a second in the last phase | The cores' wait for their host |
 |---|---|---|---|---|

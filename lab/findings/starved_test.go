@@ -58,6 +58,7 @@ func TestAStarvedMachineStillPaysInBothModesAtOnce(t *testing.T) {
 }
 
 func TestAFloodOnAFullMachineCostsNoConnectorMoney(t *testing.T) {
-	bugs.Open(t, 3641, bugs.Sometimes)
+	slow.Timed(t)
+	slow.Cores(t, 8, "its 470 processes are too many")
 	bench(t, "flood --seed 7 --seconds 150", "connector_lost")
 }

@@ -264,3 +264,16 @@ func TestOrdersDoNotWaitForEverInALaneThatWasOnceSlow(t *testing.T) {
 		t.Error("it is still waiting")
 	}
 }
+
+func TestCreditsComeBackSoonAfterTroubleHasPassed(t *testing.T) {
+	w, r := newTown(), &road{perSecond: 1000, fixed: 500 * time.Millisecond, capacity: 1500}
+	w.Step(2 * OverStrain)
+	w.run(10*time.Second, r)
+	r.capacity = 200
+	w.run(2*time.Second, r)
+	r.capacity = 1500
+	w.run(4*time.Second, r)
+	if w.run(2*time.Second, r); r.refused > 0 {
+		t.Errorf("from 4 s afterwards, %v", &r.tally)
+	}
+}

@@ -61,6 +61,12 @@ func (g *Gate[P]) hasHeadroom(l *lane[P]) bool {
 	return g.refusing == 0 && g.Lag() == 0 && l.usualTook > quickRoute && l.took < usual && g.reviewed.Sub(l.ended) < usual+l.distance
 }
 
+// recovering reports whether a lane that holds orders back is as quick as ever, and carries little more than it lately did. Its trouble has passed.
+// Credits grow by the ratio of the target to what payments take, and the beat is most of both, so unaided it would refuse orders for seconds more.
+func (l *lane[P]) recovering() bool {
+	return (l.refusing > 0 || l.long()) && l.rate < 1.25*l.usual && l.took < l.usualTook+noQueue
+}
+
 // time learns from a payment that has arrived.
 func (g *Gate[P]) time(now protocol.Instant, p *Place[P]) {
 	l, took := p.lane, max(now.Sub(p.entered)-p.distance, 0)

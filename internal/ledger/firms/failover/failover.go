@@ -184,7 +184,7 @@ func (u *Umpire) suspects(p *post) bool { return p.silence > u.tick || p.deafnes
 // The lag is how long a node on this machine may be waiting for a CPU.
 func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Duration) {
 	usual := max(2*bounds.Message, leastPatience)
-	u.slow = usual*3/4 + lag/2
+	u.slow = usual*3/4 + lag/16 + max(lag-node.MaxLag/2, 0) // A machine that is merely full excuses little.
 	for _, p := range u.posts {
 		patience := usual
 		if p.condemned = false; p.downs == 0 {

@@ -208,16 +208,17 @@ func TestANodeThatAilsIsReplacedOnlyByOneThatDoesNot(t *testing.T) {
 		lag             time.Duration
 		replaced, once  bool
 	}{
-		"it is slow":               {active: slow, replaced: true, once: true},
-		"it stutters":              {active: health{runs: 250 * ms}, replaced: true, once: true},
-		"its clock is behind":      {active: wrong, replaced: true},
-		"its clock is ahead":       {active: health{ahead: time.Hour}, replaced: true},
-		"it is busy":               {active: health{trip: 250 * ms, chatters: true}},
-		"its machine is full":      {active: slow, lag: time.Second},
-		"both are slow":            {active: slow, waiting: slow},
-		"both clocks are wrong":    {active: wrong, waiting: wrong},
-		"the other clock is wrong": {active: slow, waiting: wrong},
-		"its clock is a bit out":   {active: health{ahead: time.Second}},
+		"it is slow":                {active: slow, replaced: true, once: true},
+		"it stutters":               {active: health{runs: 250 * ms}, replaced: true, once: true},
+		"its clock is behind":       {active: wrong, replaced: true},
+		"its clock is ahead":        {active: health{ahead: time.Hour}, replaced: true},
+		"it is busy":                {active: health{trip: 250 * ms, chatters: true}},
+		"its machine is starved":    {active: slow, lag: 3 * time.Second},
+		"it stutters on a full one": {active: health{runs: 300 * ms}, lag: time.Second / 2, replaced: true, once: true},
+		"both are slow":             {active: slow, waiting: slow},
+		"both clocks are wrong":     {active: wrong, waiting: wrong},
+		"the other clock is wrong":  {active: slow, waiting: wrong},
+		"its clock is a bit out":    {active: health{ahead: time.Second}},
 	} {
 		at := examined(c.active, c.waiting, c.lag)
 		if c.replaced != (len(at) > 0) || c.replaced && at[0] > 2500*ms || c.once && len(at) > 1 {
