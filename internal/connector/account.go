@@ -203,6 +203,18 @@ func (c *Connector) expect(changes []protocol.Escrow) {
 	for i := range changes {
 		warm.Value(likely[i])
 	}
+	var ending [warm.Group]*liquidity.Allotment
+	for i := range changes {
+		if f := likely[i]; f != nil && changes[i].State != protocol.Prepared && changes[i].Key == f.key {
+			ending[i] = f.allotment
+			warm.Value(ending[i])
+		}
+	}
+	for _, a := range ending[:len(changes)] {
+		if a != nil {
+			a.Expect()
+		}
+	}
 }
 
 func (a *account) unpromised() protocol.Amount { return max(a.balance-a.reserved-a.leaving, 0) }

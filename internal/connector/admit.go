@@ -22,7 +22,10 @@ func (c *Connector) request(origin string, terms *protocol.Terms, leg *protocol.
 		r.NextHop = leg.Out.Payee
 	}
 	r.Wait, r.Due = max(terms.Deadline.Sub(c.now), 0), max(terms.Deadline, leg.Out.Expiry)
-	if l := network.Ledger(leg.Out.Ledger); l != nil && leg.Out.Expiry != 0 {
+	if leg.Out.Expiry == 0 {
+		return r
+	}
+	if l := network.Ledger(leg.Out.Ledger); l != nil {
 		onward := onwardGaps * protocol.SafeGap(l.Bounds(), l.Bounds(), c.settings.Downtime.Duration)
 		r.Wait = max(r.Wait, leg.Out.Expiry.Sub(c.now)-onward)
 	}
@@ -64,14 +67,14 @@ func (c *Connector) adopt(f *forward, out locked) {
 	if out.payment != f.payment || out.amount != f.leg.Out.Amount {
 		c.showSpent(f)
 	}
-	if !f.to.room.couldHold(f.place) {
+	if !f.to.room.couldHold(&f.place) {
 		c.untrack(f)
 		return
 	}
 	f.adopted, f.out, f.place.second = true, out, secondOf(out.expiry)
 	f.allotment = f.to.pool.Adopt(f.in.PreparedAt, c.requestOf(f))
 	f.from.position.expect(&f.in)
-	f.to.room.enter(f.place, &f.outRoom)
+	f.outRoom.take(&f.to.room, &f.place)
 	f.stake = c.stakeOf(&f.in.Terms, f.from, f.to, f.in.Route.Origin, out.amount, out.expiry)
 }
 
@@ -86,11 +89,11 @@ func (c *Connector) requestOf(f *forward) liquidity.Request {
 }
 
 // fits reports whether there is room for one more payment out of an account.
-func (c *Connector) fits(to *account, p place) bool { return c.room.fits(p) && to.room.fits(p) }
+func (c *Connector) fits(to *account, p place) bool { return c.room.fits(&p) && to.room.fits(&p) }
 
 func (c *Connector) endAllotment(f *forward, executed bool) {
-	c.room.leave(f.place, &f.inRoom)
-	f.to.room.leave(f.place, &f.outRoom)
+	f.inRoom.leave()
+	f.outRoom.leave()
 	if !executed {
 		f.from.position.settle(f.in.ID)
 	}

@@ -161,12 +161,12 @@ func TestOriginsTogetherLeaveRoomForAnother(t *testing.T) {
 	r, leg := newRoom(), &protocol.Leg{Out: protocol.Hop{Expiry: 1e15}}
 	for origin := range 100 {
 		for leg.Sender = 0; leg.Sender < 20; leg.Sender++ {
-			for p := placeOf(strconv.Itoa(origin), leg, 10_000); r.fits(p); {
-				r.take(p)
+			for p := placeOf(strconv.Itoa(origin), leg, 10_000); r.fits(&p); {
+				new(seat).take(&r, &p)
 			}
 		}
 	}
-	if !r.fits(placeOf("honest", leg, escrowSize)) {
+	if !r.fits(new(placeOf("honest", leg, escrowSize))) {
 		t.Errorf("100 origins have taken it all: %d bytes", r.carried.Total())
 	}
 }

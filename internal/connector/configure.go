@@ -35,6 +35,10 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	c.ledgers.SetDirectory(next.Network)
 	c.reconciler.Reload(next)
 	news := c.prices.Adopt(now, next, listing, c.boundsOf)
+	c.retrusted = false
+	for _, m := range c.charters {
+		c.retrusted = c.retrusted || !c.prices.Listing().Trust.Accepts(&m.Committee)
+	}
 	for _, ledger := range ledgersOf(listing) {
 		a := c.open(ledger)
 		a.pool.SetLimits(settings.Limits)

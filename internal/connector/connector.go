@@ -55,12 +55,13 @@ type Connector struct {
 	trails   *trail.Sealer
 	stopping bool
 
-	settings *config.ConnectorSettings
-	prices   prices.Desk
-	watchers map[string]bool
-	pledged  *protocol.Pledge // The latest that all of those have.
-	charters protocol.Chartered
-	forged   flow.Limit // Of each wallet's or ledger's forged charters.
+	settings  *config.ConnectorSettings
+	prices    prices.Desk
+	watchers  map[string]bool
+	pledged   *protocol.Pledge // The latest that all of those have.
+	charters  protocol.Chartered
+	retrusted bool       // Our trust has changed, and no longer accepts some of those.
+	forged    flow.Limit // Of each wallet's or ledger's forged charters.
 
 	ledgers  *ledgerclient.Set
 	accounts map[string]*account // By ledger.

@@ -19,7 +19,7 @@ const claimSize = 512
 // exposure is what an account has at stake in universal payments.
 type exposure struct {
 	money  protocol.Amount // Locked to be paid out of it, or set aside for that.
-	claims flow.Room       // The payments into it or out of it, by origin.
+	claims flow.Places     // The payments into it or out of it, by origin.
 	within time.Duration   // The time in which its line must carry their claims.
 	lagged protocol.Instant
 
@@ -29,7 +29,7 @@ type exposure struct {
 // A stake is one payment's part of that, from its proposal until its outgoing escrow settles. If that executes, unclaimed.go takes over.
 type stake struct {
 	from, to *account
-	origin   string
+	claims   [2]flow.Place
 	amount   protocol.Amount
 	second   protocol.Instant // In which its outgoing escrow expires.
 	lines    *lines
@@ -42,9 +42,8 @@ func (c *Connector) stakeOf(terms *protocol.Terms, from, to *account, origin str
 		return stake{}
 	}
 	to.exposure.money += amount
-	from.exposure.claims.Take(origin, 1)
-	to.exposure.claims.Take(origin, 1)
-	return stake{from: from, to: to, origin: origin, amount: amount, lines: &c.lines, second: c.lines.stake(c.now, expiry)}
+	claims := [2]flow.Place{from.exposure.claims.Take(origin, 1, ""), to.exposure.claims.Take(origin, 1, "")}
+	return stake{from: from, to: to, claims: claims, amount: amount, lines: &c.lines, second: c.lines.stake(c.now, expiry)}
 }
 
 func (s *stake) end() {
@@ -52,8 +51,8 @@ func (s *stake) end() {
 		s.ended = true
 		s.lines.unstake(s.second)
 		s.to.exposure.money -= s.amount
-		s.from.exposure.claims.Free(s.origin, 1)
-		s.to.exposure.claims.Free(s.origin, 1)
+		s.claims[0].Free()
+		s.claims[1].Free()
 	}
 }
 
@@ -72,7 +71,7 @@ func (c *Connector) judgeExposure(origin string, from, to *account, amount proto
 		return protocol.LedgerSlow
 	case amount > c.universalLeft(to):
 		return protocol.OverLimit
-	case !c.claimRoom(from).Fits(origin, 1) || !c.claimRoom(to).Fits(origin, 1):
+	case !c.claimRoom(from).Fits(origin, 1, "") || !c.claimRoom(to).Fits(origin, 1, ""):
 		if !from.ledger.Measured() || !to.ledger.Measured() {
 			return protocol.Busy // We have just started or taken over, and the sender should ask again.
 		}
@@ -123,7 +122,7 @@ func (c *Connector) timeLines() {
 }
 
 // claimRoom allows for all our ledgers being behind one line. Each payment counts on two of them.
-func (c *Connector) claimRoom(a *account) *flow.Room {
+func (c *Connector) claimRoom(a *account) *flow.Places {
 	room, size := &a.exposure.claims, claimSize*max(len(c.venues.all), 2)/2
 	room.Size = a.ledger.Carries(a.exposure.within, (room.Total()+1)*size) / size
 	return room

@@ -19,13 +19,12 @@ type forward struct {
 	aborted bool // and the incoming one refunded.
 	again   bool // We had prepared it, and its ledger has begun a new era since.
 	adopted bool // Another run filled the slot.
-	// Whether it has its place in the connector's room, and in the outgoing account's.
-	inRoom, outRoom bool
 
-	from, to  *account
-	allotment *liquidity.Allotment // While our money is locked, or about to be.
-	place     place
-	stake     stake // If it is universal, and we have seen our money locked or set aside.
+	from, to        *account
+	allotment       *liquidity.Allotment // While our money is locked, or about to be.
+	place           place
+	inRoom, outRoom seat  // In the connector's room, and in the outgoing account's.
+	stake           stake // If it is universal, and we have seen our money locked or set aside.
 
 	advance  *liquidity.Advance // If we locked early.
 	unproven protocol.Amount    // What it counts for in its origin's share of such.

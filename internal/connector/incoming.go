@@ -87,7 +87,7 @@ func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
 		return
 	}
 	f.in.State = e.State
-	c.room.leave(f.place, &f.inRoom)
+	f.inRoom.leave()
 	c.doubts.incomingSettled(c.now, f)
 	if !f.to.chosen {
 		c.untrack(f)

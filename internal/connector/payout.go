@@ -82,9 +82,9 @@ func (c *Connector) secure(f *forward) protocol.Refusal {
 		f.unproven = out.Amount
 		f.to.unproven.Take(origin, f.unproven)
 	}
-	f.to.room.enter(f.place, &f.outRoom)
+	f.outRoom.take(&f.to.room, &f.place)
 	if f.in.State == protocol.Prepared { // It may have settled while we waited for the outgoing ledger.
-		c.room.enter(f.place, &f.inRoom)
+		f.inRoom.take(&c.room, &f.place)
 	}
 	return protocol.OK
 }
@@ -113,7 +113,7 @@ func (c *Connector) vet(f *forward, agreed *proposal, unproven bool) protocol.Re
 		return protocol.BadLetter // None is left for the receiver, so whoever locked early may not have counted our escrow.
 	case unproven && !f.to.fitsUnproven(origin, out.Amount, agreed != nil):
 		return protocol.KeyReused // As for a slot that another Lock has filled, the origin then tries again without consents.
-	case agreed != nil && agreed.place.Party == f.place.Party && c.room.fitsBytes(f.place) && f.to.room.fitsBytes(f.place):
+	case agreed != nil && agreed.place.Party == f.place.Party && c.room.fitsBytes(&f.place) && f.to.room.fitsBytes(&f.place):
 		return protocol.OK // It had its place among those that expire together.
 	case !c.fits(f.to, f.place):
 		return protocol.OverLimit

@@ -33,6 +33,7 @@ type proposal struct {
 	lapses    protocol.Instant
 	stake     stake
 	place     place // Among the escrows that expire together. Its bytes are not yet known.
+	seat      seat
 	ended     bool
 }
 
@@ -104,7 +105,7 @@ func (c *Connector) agree(origin string, m *protocol.Propose, allotment *liquidi
 	p.from.position.proposed += p.in
 	p.account.reserved += out.Amount
 	c.room.proposed.Take(origin, 1)
-	c.room.take(p.place)
+	p.seat.take(&c.room, &p.place)
 	p.stake = c.stakeOf(&m.Terms, c.accounts[m.In.Ledger], p.account, origin, out.Amount, out.Expiry)
 	c.lapses.Add(c.now, p)
 }
@@ -152,7 +153,7 @@ func (c *Connector) end(p *proposal) {
 	p.ended = true
 	delete(c.proposals, p.key)
 	c.room.proposed.Free(p.key.origin, 1)
-	c.room.free(p.place)
+	p.seat.leave()
 	p.stake.end()
 	p.from.position.proposed -= p.in
 	p.account.reserved -= p.out.Amount
@@ -169,6 +170,14 @@ func (c *Connector) leastGap(from, to *account) time.Duration {
 	return c.settings.Gap(from.ledger.Ledger, to.ledger.Ledger, from.ledger.BoundsInForce(c.now), to.ledger.BoundsInForce(c.now))
 }
 
+// checkTerms is Chartered.Check, but each committee was compared with our trust when its charter came.
+func (c *Connector) checkTerms(terms *protocol.Terms) protocol.Refusal {
+	if m := c.charters[terms.Committee]; m != nil && !c.retrusted && terms.Deadline <= m.Until && terms.Valid() {
+		return protocol.OK
+	}
+	return c.charters.Check(terms, c.prices.Listing().Trust)
+}
+
 // judge decides whether one hop is worth paying out for another. It runs on the
 // proposal, and again on the escrow that really arrives, by when the sender's money is locked.
 func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol.Hop, pair *protocol.Pair, agreed, locked bool) protocol.Refusal {
@@ -176,7 +185,7 @@ func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol
 		return protocol.NoSuchPair
 	}
 	// What was agreed stands, even if our trust has changed since.
-	if refusal := c.charters.Check(terms, c.prices.Listing().Trust); refusal != protocol.OK && !agreed {
+	if refusal := c.checkTerms(terms); refusal != protocol.OK && !agreed {
 		return refusal
 	}
 	price, ok := pair.Price(out.Amount)

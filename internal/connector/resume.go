@@ -31,12 +31,13 @@ func (f *forward) await() {
 
 // awaitLedger keeps a new escrow until the outgoing ledger's stream has caught up. That may never be, so the wait takes its room.
 func (c *Connector) awaitLedger(f *forward, to *account) {
-	if place := f.place; to.room.fits(place) {
+	if to.room.fits(&f.place) {
 		c.track(f, to)
 		f.await()
-		to.room.take(place)
+		var meanwhile seat
+		meanwhile.take(&to.room, &f.place)
 		to.whenRebuilt(func() {
-			to.room.free(place)
+			meanwhile.leave()
 			c.resume(f)
 		})
 	}

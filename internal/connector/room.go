@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"maps"
 	"strconv"
 	"time"
 
@@ -30,15 +31,16 @@ const (
 // A room is what a connector has taken on.
 type room struct {
 	proposed flow.Room // By origin.
-	carried  flow.Room
-	expiring map[protocol.Instant]*flow.Room // By second.
+	carried  flow.Places
+	expiring map[protocol.Instant]*flow.Places // By second.
+	sweepAt  int                               // The number of those at which the empty ones are next dropped.
 }
 
 func newRoom() room {
-	return room{proposed: flow.Room{Size: maxProposals}, carried: flow.Room{Size: allCarried, Reserve: true}, expiring: map[protocol.Instant]*flow.Room{}}
+	return room{proposed: flow.Room{Size: maxProposals}, carried: flow.Places{Size: allCarried, Reserve: true}, expiring: map[protocol.Instant]*flow.Places{}}
 }
 
-// A place is one payment's part of a room.
+// A place is what one payment needs of a room.
 type place struct {
 	ledgerclient.Party
 	size   int
@@ -54,56 +56,50 @@ func secondOf(t protocol.Instant) protocol.Instant {
 	return t / protocol.Instant(time.Second/time.Microsecond)
 }
 
-func (r *room) fits(p place) bool {
-	expiring := r.expiring[p.second]
-	return r.fitsBytes(p) && (expiring == nil || expiring.Fits(p.Member, 1, p.Account))
+func (r *room) fits(p *place) bool {
+	if p.second != 0 {
+		if expiring := r.expiring[p.second]; expiring != nil && !expiring.Fits(p.Member, 1, p.Account) {
+			return false
+		}
+	}
+	return r.fitsBytes(p)
 }
 
-// fitsBytes need not look at the shares of a room that is less than an eighth full, since each sender's is then larger than that.
-func (r *room) fitsBytes(p place) bool {
-	return r.carried.Total()+p.size <= allCarried/8 || r.carried.Fits(p.Member, p.size, p.Account)
-}
+func (r *room) fitsBytes(p *place) bool { return r.carried.Fits(p.Member, p.size, p.Account) }
 
 // couldHold reports whether the room and its reserve have the bytes, whatever the shares.
-func (r *room) couldHold(p place) bool { return r.carried.Total()+p.size <= allCarried*5/4 }
+func (r *room) couldHold(p *place) bool { return r.carried.Total()+p.size <= allCarried*5/4 }
 
-func (r *room) take(p place) {
-	r.carried.Take(p.Member, p.size, p.Account)
-	if p.second == 0 {
-		return
-	}
-	if r.expiring[p.second] == nil {
-		r.expiring[p.second] = &flow.Room{Size: maxExpiring, Reserve: true}
-	}
-	r.expiring[p.second].Take(p.Member, 1, p.Account)
-}
+// A seat is a place that has been taken in one room. The zero value is none.
+type seat struct{ carried, expiring flow.Place }
 
-func (r *room) free(p place) {
-	r.carried.Free(p.Member, p.size, p.Account)
-	if p.second == 0 {
-		return
+func (s *seat) take(r *room, p *place) {
+	if s.carried.Taken() {
+		panic("connector: a payment takes a second place in one room")
 	}
-	r.expiring[p.second].Free(p.Member, 1, p.Account)
-	if r.expiring[p.second].Total() == 0 {
-		delete(r.expiring, p.second)
+	s.carried = r.carried.Take(p.Member, p.size, p.Account)
+	if p.second != 0 {
+		s.expiring = r.expiringIn(p.second).Take(p.Member, 1, p.Account)
 	}
 }
 
-// enter is take for a forward, which keeps note of whether it is in the room.
-func (r *room) enter(p place, inside *bool) {
-	if *inside {
-		panic("connector: a forward takes a second place in one room")
-	}
-	*inside = true
-	r.take(p)
+// leave gives the place up, if there is one.
+func (s *seat) leave() {
+	s.carried.Free()
+	s.expiring.Free()
 }
 
-// leave gives up a forward's place, if it has one.
-func (r *room) leave(p place, inside *bool) {
-	if *inside {
-		*inside = false
-		r.free(p)
+func (r *room) expiringIn(second protocol.Instant) *flow.Places {
+	places := r.expiring[second]
+	if places == nil {
+		if len(r.expiring) >= r.sweepAt {
+			maps.DeleteFunc(r.expiring, func(_ protocol.Instant, p *flow.Places) bool { return p.Total() == 0 })
+			r.sweepAt = 2*len(r.expiring) + 2
+		}
+		places = &flow.Places{Size: maxExpiring, Reserve: true}
+		r.expiring[second] = places
 	}
+	return places
 }
 
 // stranger is whom an escrow is charged to until its letter has shown who sent it.

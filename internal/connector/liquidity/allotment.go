@@ -3,6 +3,7 @@ package liquidity
 import (
 	"time"
 
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 )
 
@@ -73,6 +74,13 @@ func (a *Allotment) took(now protocol.Instant) time.Duration {
 		now = min(now, a.due)
 	}
 	return max(now.Sub(a.since), 0)
+}
+
+// Expect warms what End will need.
+func (a *Allotment) Expect() {
+	warm.Value(a.lane)
+	a.pool.credit.expect(a.sender)
+	a.pool.credit.expect(a.receiver)
 }
 
 // End gives the allotment up, and enters the outcome in the records.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 )
 
@@ -52,9 +53,11 @@ type line struct {
 
 func (l *line) party() party { return party(l.high)<<32 | party(l.low) }
 
+func (p *page) start(who party) int { return int(uint64(who>>32) * uint64(len(p.lines)) >> 32) }
+
 // probe returns a party's line, or the empty one in which it would go.
 func (p *page) probe(who party) *line {
-	for i := int(uint64(who>>32) * uint64(len(p.lines)) >> 32); ; i++ {
+	for i := p.start(who); ; i++ {
 		if i == len(p.lines) {
 			i = 0
 		}
@@ -113,6 +116,13 @@ func (t *tally) find(who party) *float32 {
 		return &l.value
 	}
 	return nil
+}
+
+// expect warms the line at which a search for a party begins.
+func (t *tally) expect(who party) {
+	if p := &t.pages[who%pages]; p.used > 0 {
+		warm.Value(&p.lines[p.start(who)])
+	}
 }
 
 func (t *tally) insert(who party, value float32) {
