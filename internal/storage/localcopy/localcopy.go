@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,13 +36,25 @@ type Jotter struct {
 	full int64
 
 	waiting  []byte
-	spare    []byte // Space that the last job has done with.
+	written  []byte // What the last job was given.
 	readings []reading
-	busy     bool
 	unsynced bool
 	synced   protocol.Instant
-	failing  bool
+	job      atomic.Int32 // idle, running or awaited.
+
+	// These are the job's. The file stays open from a write until the next sync.
+	file    vfs.File
+	size    int64
+	linked  bool // Its name has been synced.
+	failing bool
 }
+
+// A job's end costs the core a round, so it is told only if it waits for that.
+const (
+	idle = iota
+	running
+	awaited
+)
 
 type reading struct {
 	wanted func([]byte) bool
@@ -71,8 +84,10 @@ func (j *Jotter) Read(wanted func(record []byte) bool, done func(records [][]byt
 	}
 }
 
-// Busy reports whether a job is under way.
-func (j *Jotter) Busy() bool { return j.busy }
+// Busy reports whether a job is under way. If so, its end brings another round.
+func (j *Jotter) Busy() bool {
+	return j.job.CompareAndSwap(running, awaited) || j.job.Load() == awaited
+}
 
 // Behind reports whether some records wait for a job.
 func (j *Jotter) Behind() bool { return len(j.waiting) > 0 }
@@ -81,29 +96,33 @@ func (j *Jotter) Behind() bool { return len(j.waiting) > 0 }
 func (j *Jotter) Ready(now protocol.Instant, out *node.Outbox) {
 	j.unsynced = j.unsynced || len(j.waiting) > 0
 	sync := j.unsynced && now.Sub(j.synced).Abs() >= syncEvery
-	if j.busy {
-		return
-	}
-	if len(j.waiting)+len(j.readings) == 0 && !sync {
-		if j.unsynced {
-			out.WakeAt(j.synced.Add(syncEvery))
-		}
+	due := len(j.waiting)+len(j.readings) > 0 || sync
+	if due && j.Busy() {
 		return
 	}
 	if sync {
 		j.unsynced, j.synced = false, now
+	} else if j.unsynced {
+		out.WakeAt(j.synced.Add(syncEvery))
+	}
+	if !due {
+		return
 	}
 	data, readings := j.waiting, j.readings
-	j.waiting, j.readings, j.busy = j.spare[:0], nil, true
+	j.waiting, j.written, j.readings = j.written[:0], data, nil
+	j.job.Store(running)
 	out.Do(func() (any, error) {
 		var unwritten error
 		if len(data) > 0 || sync {
 			unwritten = j.write(data, sync)
 		}
 		found, unread := j.read(readings)
+		j.report(errors.Join(unwritten, unread))
+		if len(readings) == 0 && j.job.CompareAndSwap(running, idle) {
+			return nil, nil
+		}
 		return Done(func() {
-			j.spare = data
-			j.end(errors.Join(unwritten, unread))
+			j.job.Store(idle)
 			for i, r := range readings {
 				r.done(found[i])
 			}
@@ -111,16 +130,16 @@ func (j *Jotter) Ready(now protocol.Instant, out *node.Outbox) {
 	})
 }
 
-func (j *Jotter) end(err error) {
+func (j *Jotter) report(err error) {
 	if err != nil && !j.failing {
 		slog.Warn("a file of signatures cannot be used, so a restore may lose a universal payment", "file", j.path, "error", err)
 	}
-	j.busy, j.failing = false, err != nil
+	j.failing = err != nil
 }
 
 func (j *Jotter) older() string { return j.path + ".older" }
 
-func (j *Jotter) write(data []byte, sync bool) error {
+func (j *Jotter) open() error {
 	f, err := j.disk.OpenReadWrite(j.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -129,12 +148,32 @@ func (j *Jotter) write(data []byte, sync bool) error {
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
-	size := info.Size()
-	full := size+int64(len(data)) >= j.full
-	if _, err = f.WriteAt(data, size); err == nil && (sync || full) {
-		err = errors.Join(f.Sync(), files.SyncDir(j.disk, j.disk.PathDir(j.path)))
+	j.file, j.size = f, info.Size()
+	j.linked = j.linked && j.size > 0
+	return nil
+}
+
+func (j *Jotter) write(data []byte, sync bool) (err error) {
+	if j.file == nil {
+		if err := j.open(); err != nil {
+			return err
+		}
 	}
-	if err = errors.Join(err, f.Close()); err != nil || !full {
+	_, err = j.file.WriteAt(data, j.size)
+	j.size += int64(len(data))
+	full := j.size >= j.full
+	if err == nil && !sync && !full {
+		return nil
+	}
+	if err == nil {
+		err = j.file.Sync()
+	}
+	if err == nil && !j.linked {
+		err = files.SyncDir(j.disk, j.disk.PathDir(j.path))
+		j.linked = err == nil
+	}
+	err, j.file = errors.Join(err, j.file.Close()), nil
+	if err != nil || !full {
 		return err
 	}
 	return j.disk.Rename(j.path, j.older())
