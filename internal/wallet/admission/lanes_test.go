@@ -272,8 +272,8 @@ func TestCreditsComeBackSoonAfterTroubleHasPassed(t *testing.T) {
 	r.capacity = 200
 	w.run(2*time.Second, r)
 	r.capacity = 1500
-	w.run(4*time.Second, r)
+	w.run(5*time.Second, r) // Its backlog takes three of those.
 	if w.run(2*time.Second, r); r.refused > 0 {
-		t.Errorf("from 4 s afterwards, %v", &r.tally)
+		t.Errorf("from 5 s afterwards, %v", &r.tally)
 	}
 }

@@ -63,8 +63,8 @@ func (g *Gate[P]) hasHeadroom(l *lane[P]) bool {
 
 // recovering reports whether a lane that holds orders back is as quick as ever, and carries little more than it lately did. Its trouble has passed.
 // Credits grow by the ratio of the target to what payments take, and the beat is most of both, so unaided it would refuse orders for seconds more.
-func (l *lane[P]) recovering() bool {
-	return (l.refusing > 0 || l.long()) && l.rate < 1.25*l.usual && l.took < l.usualTook+noQueue
+func (g *Gate[P]) recovering(l *lane[P]) bool {
+	return (l.refusing > 0 || l.long()) && l.rate < 1.25*l.usual && l.took < min(l.usualTook+noQueue, g.target())
 }
 
 // time learns from a payment that has arrived.
