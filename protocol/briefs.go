@@ -34,39 +34,42 @@ const (
 	briefSamePath = 32 // unless that is the acceptance's.
 )
 
-// AppendBriefs packs some briefs, which are in order of cursor.
+// A BriefWriter packs the briefs of one message. The zero value is ready.
+type BriefWriter struct {
+	Packed []byte
+	cursor uint64
+	at     Instant
+}
+
+// AppendBriefs packs some at once.
 func AppendBriefs(to []byte, briefs []Brief) []byte {
-	size := 0
+	w := BriefWriter{Packed: to}
 	for i := range briefs {
-		b := &briefs[i]
-		if size += 10 + 40*int(bit(b.Tag != 0)); b.Acceptance != nil {
-			size += len(Signature{}) + len(Hash{})*len(b.Acceptance.Path)
+		w.Add(&briefs[i])
+	}
+	return w.Packed
+}
+
+// Add packs the next.
+func (w *BriefWriter) Add(b *Brief) {
+	same := b.Seal != 0 && b.Acceptance != nil && slices.Equal(b.Path, b.Acceptance.Path)
+	to := append(w.Packed, byte(b.State)|bit(b.Tag != 0)*briefTagged|bit(b.Acceptance != nil)*briefAccepted|bit(b.Seal != 0)*briefSealed|bit(same)*briefSamePath)
+	to, w.cursor = binary.AppendUvarint(binary.AppendUvarint(to, b.Cursor-w.cursor), uint64(b.Place)), b.Cursor
+	if b.dated() {
+		to, w.at = binary.AppendVarint(to, int64(b.At-w.at)), b.At
+	}
+	if b.Tag != 0 {
+		to = append(binary.AppendUvarint(to, b.Tag), b.Escrow[:]...)
+	}
+	if b.Acceptance != nil {
+		to = append(appendPath(to, b.Acceptance.Path), b.Acceptance.Signature[:]...)
+	}
+	if b.Seal != 0 {
+		if to = binary.AppendUvarint(to, uint64(b.Seal)); !same {
+			to = appendPath(to, b.Path)
 		}
 	}
-	to = slices.Grow(to, size)
-	var cursor uint64
-	var at Instant
-	for i := range briefs {
-		b := &briefs[i]
-		same := b.Seal != 0 && b.Acceptance != nil && slices.Equal(b.Path, b.Acceptance.Path)
-		to = append(to, byte(b.State)|bit(b.Tag != 0)*briefTagged|bit(b.Acceptance != nil)*briefAccepted|bit(b.Seal != 0)*briefSealed|bit(same)*briefSamePath)
-		to, cursor = binary.AppendUvarint(binary.AppendUvarint(to, b.Cursor-cursor), uint64(b.Place)), b.Cursor
-		if b.dated() {
-			to, at = binary.AppendVarint(to, int64(b.At-at)), b.At
-		}
-		if b.Tag != 0 {
-			to = append(binary.AppendUvarint(to, b.Tag), b.Escrow[:]...)
-		}
-		if b.Acceptance != nil {
-			to = append(appendPath(to, b.Acceptance.Path), b.Acceptance.Signature[:]...)
-		}
-		if b.Seal != 0 {
-			if to = binary.AppendUvarint(to, uint64(b.Seal)); !same {
-				to = appendPath(to, b.Path)
-			}
-		}
-	}
-	return to
+	w.Packed = to
 }
 
 // dated reports whether a brief has a time. A whole escrow has its own.

@@ -36,7 +36,7 @@ type Writer struct {
 
 	// The rest is of the next message.
 	whole      []protocol.Escrow
-	briefs     []protocol.Brief
+	briefs     protocol.BriefWriter
 	seals      []protocol.Seal
 	freed      []int32 // They are used again only in the message after, since this one may have to be put in order.
 	last       uint64
@@ -75,7 +75,7 @@ func (w *Writer) Add(e *protocol.Escrow, v *View) (whole *protocol.Escrow) {
 		whole.Conceal(v.Payer, v.Payee)
 	}
 	if b.Place != 0 || b.Tag != 0 {
-		w.briefs = append(w.briefs, b)
+		w.briefs.Add(&b)
 	}
 	return whole
 }
@@ -85,26 +85,27 @@ func (w *Writer) Finish(m *protocol.Changes) {
 	if w.disordered {
 		w.sort()
 	}
-	m.Briefs, m.Seals = protocol.AppendBriefs(nil, w.briefs), w.seals
+	m.Briefs, m.Seals = append([]byte(nil), w.briefs.Packed...), w.seals
 	if n := len(w.whole); n > 0 {
 		m.Escrows, w.whole, w.usual = w.whole[:n:n], w.whole[n:], min(n, mostUsual)
 	}
-	clear(w.briefs)
 	w.free = append(w.free, w.freed...)
-	w.briefs, w.seals, w.freed, w.last, w.disordered, w.changes = w.briefs[:0], nil, w.freed[:0], 0, false, 0
+	w.briefs, w.seals, w.freed, w.last, w.disordered, w.changes = protocol.BriefWriter{Packed: w.briefs.Packed[:0]}, nil, w.freed[:0], 0, false, 0
 }
 
 // mostUsual bounds the room that is made for escrows which may not come.
 const mostUsual = 128
 
 func (w *Writer) sort() {
-	slices.SortStableFunc(w.briefs, func(a, b protocol.Brief) int { return cmp.Compare(a.Cursor, b.Cursor) })
-	w.briefs = slices.CompactFunc(w.briefs, func(a, b protocol.Brief) bool { return a.Cursor == b.Cursor })
+	briefs := (&protocol.Changes{Briefs: w.briefs.Packed}).EveryBrief()
+	slices.SortStableFunc(briefs, func(a, b protocol.Brief) int { return cmp.Compare(a.Cursor, b.Cursor) })
+	briefs = slices.CompactFunc(briefs, func(a, b protocol.Brief) bool { return a.Cursor == b.Cursor })
+	w.briefs.Packed = protocol.AppendBriefs(w.briefs.Packed[:0], briefs)
 	slices.SortStableFunc(w.whole, func(a, b protocol.Escrow) int { return cmp.Compare(a.Cursor, b.Cursor) })
 	w.whole = slices.CompactFunc(w.whole, func(a, b protocol.Escrow) bool { return a.Cursor == b.Cursor })
 	w.whole = slices.DeleteFunc(w.whole, func(e protocol.Escrow) bool {
-		i, found := slices.BinarySearchFunc(w.briefs, e.Cursor, func(b protocol.Brief, cursor uint64) int { return cmp.Compare(b.Cursor, cursor) })
-		return found && (w.briefs[i].Tag != 0 || w.briefs[i].State != protocol.Prepared)
+		i, found := slices.BinarySearchFunc(briefs, e.Cursor, func(b protocol.Brief, cursor uint64) int { return cmp.Compare(b.Cursor, cursor) })
+		return found && (briefs[i].Tag != 0 || briefs[i].State != protocol.Prepared)
 	})
 }
 
@@ -267,7 +268,7 @@ func (r *Reader) settle(b *protocol.Brief, seals []protocol.Seal) {
 		k.Certificate = &protocol.Certificate{Seal: seals[b.Seal-1], Path: b.Path}
 	}
 	r.Escrows, r.Payments = append(r.Escrows, k.Escrow), append(r.Payments, k.payment)
-	*k = kept{}
+	k.Cursor, k.Route, k.Note, k.Acceptance, k.Certificate = 0, protocol.Route{}, nil, nil, nil
 }
 
 // mostSpare is more changes than an honest message has.

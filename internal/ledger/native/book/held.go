@@ -249,7 +249,7 @@ func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof,
 	e := &b.settled
 	*e = h.Escrow
 	e.State, e.Cursor, e.SettledAt, e.Acceptance, e.Certificate = state, b.cursor, b.now, acceptance, certificate
-	b.file(h.payment, e)
+	b.store.AddOf(h.payment, e)
 	b.announce(e, h, h.payer, h.payee)
 	// A wallet tells of both ends of such a payment, and needs a cursor for each. Those from before the first era are given out already.
 	if b.ofCustomer(h.payer) && b.ofCustomer(h.payee) && b.history.Begun() {
@@ -270,17 +270,8 @@ func (b *Book) record(id protocol.EscrowID, m *protocol.Prepare, state protocol.
 func (b *Book) fill(id protocol.EscrowID, m *protocol.Prepare, state protocol.State) {
 	b.cursor++
 	b.settled = protocol.Escrow{ID: id, Prepare: *m, State: state, Cursor: b.cursor, PreparedAt: b.now, SettledAt: b.now}
-	b.file(protocol.PaymentID{}, &b.settled)
+	b.store.AddOf(protocol.PaymentID{}, &b.settled)
 	b.changed(&b.settled)
-}
-
-// file adds an escrow to the history, given paymentOf its terms.
-func (b *Book) file(payment protocol.PaymentID, e *protocol.Escrow) {
-	if b.OnChange != nil { // Then no command's memory is used again.
-		b.store.Hand(payment, e)
-	} else {
-		b.store.AddOf(payment, e)
-	}
 }
 
 func (b *Book) changed(e *protocol.Escrow) {

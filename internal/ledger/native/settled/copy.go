@@ -40,7 +40,6 @@ func (p *Part) Code(c *wire.Coder) { c.Fields(&p.After, &p.Kept, &p.Evidence, &p
 
 // Reach has a few landmarks, ever further apart, since a peer's checkpoint may be behind the last.
 func (s *Records) Reach() Reach {
-	s.join()
 	reach, ends := Reach{Cursor: s.through}, s.log.Ends(s.through)
 	for back := 1; back <= len(ends); back *= 2 {
 		var b block
@@ -104,7 +103,6 @@ var errOutOfStep = errors.New("a copy does not follow on from the records here")
 // Receive takes the next parts of a copy that goes up to a cursor. The job writes them, and may be nil unless they are the last.
 func (s *Records) Receive(parts []Part, digests []Digests, first, last bool, through uint64) (job func() (End, error), err error) {
 	const syncBytes = 8 << 20
-	s.join()
 	if err := s.receiveKeys(digests, first); err != nil {
 		return nil, err
 	}
@@ -152,6 +150,5 @@ func (s *Records) dropCopy(after uint64) { s.check(s.log.Drop(after)) }
 
 // Adopt takes a whole copy as having happened here, once its End is stored.
 func (s *Records) Adopt() {
-	s.join()
 	s.from, s.through, s.keys.own = s.log.From(), s.log.Last(), s.keys.log.Last()
 }

@@ -39,7 +39,7 @@ func (m *model) addOddBatch() {
 			e.Certificate.Path = leaves[:1]
 		}
 		e.ID, e.Route.Stub = e.On("L"), make([]byte, 62+m.random.IntN(5))
-		m.Hand([]protocol.PaymentID{{}, e.Terms.ID()}[i%2], &e)
+		m.AddOf([]protocol.PaymentID{{}, e.Terms.ID()}[i%2], &e)
 		m.all = append(m.all, e)
 	}
 }

@@ -20,7 +20,7 @@ func (m *model) addBatch(k, n int) {
 		e := protocol.Escrow{State: protocol.Executed, Cursor: m.through + 1, SettledAt: m.latest, Acceptance: &proofs[i]}
 		e.Slot, e.Terms, e.Certificate = protocol.SlotOf("1", fmt.Sprint(e.Cursor)), terms[i], &protocol.Certificate{Path: proofs[i].Path}
 		e.ID = e.On("L")
-		m.Hand([]protocol.PaymentID{{}, e.Terms.ID()}[i%2], &e)
+		m.AddOf([]protocol.PaymentID{{}, e.Terms.ID()}[i%2], &e)
 		m.all = append(m.all, e)
 	}
 }
@@ -42,7 +42,7 @@ func (m *model) addFolded(k, n int) {
 		}
 		m.all = append(m.all, e)
 		e.Acceptance, e.Certificate = &protocol.Proof{Signature: e.Acceptance.Signature}, &protocol.Certificate{Seal: seal}
-		m.Hand(e.Terms.ID(), &e)
+		m.AddOf(e.Terms.ID(), &e)
 	}
 }
 

@@ -19,7 +19,7 @@ func (s *Records) block(cursor uint64) *block {
 	if cursor > s.through {
 		return nil
 	}
-	if s.join(); s.open.covers(cursor) {
+	if s.open.covers(cursor) {
 		return &s.open.block
 	}
 	i := slices.IndexFunc(s.cached, func(b *block) bool { return b.covers(cursor) })
@@ -91,10 +91,10 @@ func (s *Records) Find(id protocol.EscrowID) (found *Record) {
 		return true
 	}
 	key := segment.Key(id[:])
-	if s.owner.Err() != nil || s.surelyLacks(key) {
+	if s.owner.Err() != nil {
 		return nil
 	}
-	if s.join(); !s.open.mayHave(key) || search(&s.open.block) {
+	if !s.open.mayHave(key) || search(&s.open.block) {
 		s.withKey(key, s.from+1, s.through, true, search)
 	}
 	return found
@@ -135,7 +135,6 @@ func (s *Records) Executions(payer string, before uint64) iter.Seq[*Record] {
 
 func (s *Records) walk(wanted selection, from uint64, backward bool) iter.Seq[*Record] {
 	return func(yield func(*Record) bool) {
-		s.join()
 		low, high := max(min(from, s.through), s.from)+1, s.through
 		if backward {
 			low, high = s.from+1, min(max(from, 1)-1, s.through)

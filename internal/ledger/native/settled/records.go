@@ -58,8 +58,7 @@ type Records struct {
 	through uint64           // The last cursor that has happened here. An unfinished copy may have put more in the log.
 	latest  protocol.Instant // Of the last record that was added.
 	open    builder
-	batch   *Batch // That the next record begins.
-	beside  beside
+	batch   *Batch   // That the next record begins.
 	cached  []*block // The latest first.
 	loaded  int
 }
@@ -99,10 +98,7 @@ func (s *Records) Earliest() protocol.Instant {
 func (s *Records) From() uint64 { return s.from }
 
 // Log is for the archive, which takes its oldest segments.
-func (s *Records) Log() *segment.Log {
-	s.join()
-	return s.log
-}
+func (s *Records) Log() *segment.Log { return s.log }
 
 // SetLedger must come before Add. IDs are not stored, but computed from the slots and this name.
 func (s *Records) SetLedger(name string) { s.open.ledger = name }
@@ -115,43 +111,27 @@ func (s *Records) Add(e *protocol.Escrow) { s.AddOf(protocol.PaymentID{}, e) }
 
 // AddOf is Add for a caller that has the ID of the escrow's terms. That must be right, or zero.
 func (s *Records) AddOf(payment protocol.PaymentID, e *protocol.Escrow) {
-	s.join()
-	s.encode(s.advance(e), payment, s.takeBatch(), e)
-}
-
-// Begin says that the next records are those of a batch, in the order of its leaves. None may be read until all are added.
-func (s *Records) Begin(batch *Batch) { s.batch = batch }
-
-func (s *Records) takeBatch() (batch *Batch) {
-	batch, s.batch = s.batch, nil
-	return batch
-}
-
-// advance returns the cursor of the record before.
-func (s *Records) advance(e *protocol.Escrow) (after uint64) {
 	if e.Cursor <= s.through {
 		panic("settled: a record is out of order")
 	}
 	if lasts(e) {
 		s.addKey(e)
 	}
-	after, s.through, s.latest = s.through, e.Cursor, e.SettledAt
-	return after
-}
-
-// encode may run beside the core.
-func (s *Records) encode(after uint64, payment protocol.PaymentID, batch *Batch, e *protocol.Escrow) {
-	if s.open.full(e.SettledAt, batch) {
+	if s.open.full(e.SettledAt, s.batch) {
 		s.log.Add(s.open.finish())
 	}
 	if len(s.open.entries) == 0 {
-		s.dropCopy(after)
+		s.dropCopy(s.through)
 	}
-	s.open.add(payment, batch, e)
+	s.open.add(payment, s.batch, e)
+	s.through, s.latest, s.batch = e.Cursor, e.SettledAt, nil
 }
 
+// Begin says that the next records are those of a batch, in the order of its leaves. None may be read until all are added.
+func (s *Records) Begin(batch *Batch) { s.batch = batch }
+
 func (s *Records) endBlock() {
-	if s.join(); len(s.open.entries) > 0 {
+	if len(s.open.entries) > 0 {
 		s.log.Add(s.open.finish())
 	}
 }
@@ -179,7 +159,6 @@ func (s *Records) Flush(retention time.Duration) func() (End, error) {
 
 // Spill returns a job that writes most of the records ahead of the next flush, or nil. It also reports whether that flush would close a segment.
 func (s *Records) Spill() (job func() error, closes bool) {
-	s.join()
 	_, closes = s.log.Unflushed()
 	return s.log.Spill(), closes
 }
@@ -199,7 +178,6 @@ func (s *Records) Check() { s.check(errors.Join(s.log.Check(), s.keys.log.Check(
 
 // Close saves nothing.
 func (s *Records) Close() {
-	s.join()
 	s.log.Close()
 	s.keys.log.Close()
 }

@@ -121,7 +121,7 @@ func (m *model) add(n int) {
 			e.PreparedAt = e.SettledAt
 		}
 		e.ID = e.On("L")
-		m.Hand(protocol.PaymentID{}, &e)
+		m.AddOf(protocol.PaymentID{}, &e)
 		m.all = append(m.all, e)
 	}
 }
