@@ -49,8 +49,8 @@ func AppendMessage(buf []byte, m Value) []byte {
 	if m == nil {
 		return buf
 	}
-	kind, fields, p := unpack(m)
-	return appendNested(buf, kind, fields, p, true)
+	kind, _, p := unpack(m)
+	return appendNested(buf, kind, planOf(m), p, true)
 }
 
 // EncodeMessage returns an Envelope.

@@ -51,7 +51,7 @@ func appendRecords(buf []byte, fields []field, base unsafe.Pointer, first uint64
 				buf = append(appendTag(buf, number), 0)
 			}
 		case structure:
-			buf = appendNested(buf, number, f.of.fields, p, explicit)
+			buf = appendNested(buf, number, f.of, p, explicit)
 		case list:
 			item, n := itemsAt(p)
 			for j := range uintptr(n) {
@@ -63,9 +63,10 @@ func appendRecords(buf []byte, fields []field, base unsafe.Pointer, first uint64
 			}
 		case message:
 			if m := *(*Value)(p); m != nil {
-				buf = append(appendTag(buf, number), 0)
+				width := planOf(m).width()
+				buf = append(appendTag(buf, number), zeros[:width]...)
 				start := len(buf)
-				buf = putLength(AppendMessage(buf, m), start)
+				buf, _ = putLength(AppendMessage(buf, m), start, width)
 			}
 		case varying:
 			panic("wire: " + f.of.of.String() + " varies, and so cannot be sent")
@@ -92,24 +93,31 @@ func appendTag(buf []byte, number uint64) []byte {
 	return binary.AppendUvarint(buf, number<<3|uint64(protowire.BytesType))
 }
 
-func appendNested(buf []byte, number uint64, fields []field, p unsafe.Pointer, explicit bool) []byte {
-	before := len(buf)
-	buf = append(appendTag(buf, number), 0)
+func appendNested(buf []byte, number uint64, of *plan, p unsafe.Pointer, explicit bool) []byte {
+	before, width := len(buf), of.width()
+	buf = append(appendTag(buf, number), zeros[:width]...)
 	start := len(buf)
-	if buf = appendRecords(buf, fields, p, 1, false); len(buf) == start && !explicit {
+	if buf = appendRecords(buf, of.fields, p, 1, false); len(buf) == start && !explicit {
 		return buf[:before]
 	}
-	return putLength(buf, start)
+	buf, needed := putLength(buf, start, width)
+	if needed > width {
+		of.wider.Store(int32(needed - 1))
+	}
+	return buf
 }
 
-// putLength writes the length of buf[start:] in the byte before it, and makes more room if it needs to.
-func putLength(buf []byte, start int) []byte {
-	size := uint64(len(buf) - start)
-	if size >= 0x80 {
-		more := protowire.SizeVarint(size) - 1
-		buf = append(buf, zeros[:more]...)
-		copy(buf[start+more:], buf[start:])
+// width is how many bytes to leave for a length. It is the most that one of the type has needed, since a short structure is cheap to move.
+func (p *plan) width() int { return 1 + int(p.wider.Load()) }
+
+// putLength writes the length of buf[start:] in the bytes that were left before it, and moves it if they are too few or too many.
+func putLength(buf []byte, start, width int) (_ []byte, needed int) {
+	size := len(buf) - start
+	if needed = protowire.SizeVarint(uint64(size)); needed != width {
+		buf = append(buf, zeros[:max(needed-width, 0)]...)
+		copy(buf[start-width+needed:], buf[start:start+size])
+		buf = buf[:start-width+needed+size]
 	}
-	binary.PutUvarint(buf[start-1:], size)
-	return buf
+	binary.PutUvarint(buf[start-width:], uint64(size))
+	return buf, needed
 }

@@ -58,6 +58,7 @@ type plan struct {
 	kind    uint64 // Its number, if it is a message.
 	version uint8  // Of its Format, if it is stored.
 	of      reflect.Type
+	wider   atomic.Int32 // See width.
 }
 
 // maxFields lets a reader note in one word which fields it has had.

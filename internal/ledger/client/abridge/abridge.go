@@ -66,12 +66,14 @@ func (w *Writer) Add(e *protocol.Escrow, v *View) (whole *protocol.Escrow) {
 			b.Seal, b.Path = w.number(&v.Certificate.Seal), v.Certificate.Path
 		}
 	default:
-		if len(w.whole) == cap(w.whole) {
-			w.whole = slices.Grow(w.whole, 2*w.usual)
+		if likely := w.usual + w.usual/4 + 1; len(w.whole) == 0 && cap(w.whole) < likely {
+			w.whole = make([]protocol.Escrow, 0, max(likely, min(4*likely, mostShared)))
 		}
 		w.whole = append(w.whole, *e)
 		whole = &w.whole[len(w.whole)-1]
-		whole.Acceptance, whole.Certificate = v.Acceptance, v.Certificate
+		if whole.Acceptance, whole.Certificate = v.Acceptance, nil; v.Certificate != nil {
+			whole.Certificate = new(*v.Certificate)
+		}
 		whole.Conceal(v.Payer, v.Payee)
 	}
 	if b.Place != 0 || b.Tag != 0 {
@@ -87,14 +89,14 @@ func (w *Writer) Finish(m *protocol.Changes) {
 	}
 	m.Briefs, m.Seals = append([]byte(nil), w.briefs.Packed...), w.seals
 	if n := len(w.whole); n > 0 {
-		m.Escrows, w.whole, w.usual = w.whole[:n:n], w.whole[n:], min(n, mostUsual)
+		m.Escrows, w.whole, w.usual = w.whole[:n:n], w.whole[n:], n
 	}
 	w.free = append(w.free, w.freed...)
 	w.briefs, w.seals, w.freed, w.last, w.disordered, w.changes = protocol.BriefWriter{Packed: w.briefs.Packed[:0]}, nil, w.freed[:0], 0, false, 0
 }
 
-// mostUsual bounds the room that is made for escrows which may not come.
-const mostUsual = 128
+// mostShared bounds the room that is made for the escrows of several short messages.
+const mostShared = 128
 
 func (w *Writer) sort() {
 	briefs := (&protocol.Changes{Briefs: w.briefs.Packed}).EveryBrief()

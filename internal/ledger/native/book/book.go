@@ -20,8 +20,8 @@ import (
 
 // A Book has accounts and held escrows in memory, and settled escrows in its store.
 type Book struct {
-	// OnChange, if set, sees each escrow just after it changes, and must copy
-	// what it keeps. A party that is no account, such as the mint, has no Holders.
+	// OnChange, if set, sees each escrow just after it changes, and must copy it and its
+	// certificate if it keeps them. A party that is no account, such as the mint, has no Holders.
 	// If the escrow is held, or was until now, h is not nil.
 	OnChange func(e *protocol.Escrow, h *Held, payer, payee *Holders)
 	// OnCharter, if set, sees each charter that is adopted.
@@ -66,10 +66,10 @@ type Book struct {
 	unsaved         unsaved
 
 	// These are used again and again, so that a command allocates little.
-	reader       reader
-	settled      protocol.Escrow
-	certificates []protocol.Certificate
-	batch        []*Held
+	reader      reader
+	settled     protocol.Escrow
+	certificate protocol.Certificate
+	batch       []*Held
 }
 
 // New returns the book as of the store's last checkpoint, or else at genesis.

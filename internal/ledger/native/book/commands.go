@@ -378,10 +378,6 @@ func (b *Book) hasSeatLeft(notary protocol.Member, until protocol.Instant) bool 
 
 // decide settles every escrow that waits for one of the verdicts.
 func (b *Book) decide(m *protocol.Verdicts, batch *settled.Batch) {
-	if b.certificates = b.certificates[:0]; b.OnChange != nil { // That may keep them.
-		b.certificates = make([]protocol.Certificate, 0, len(m.Leaves))
-		defer func() { b.certificates = nil }()
-	}
 	if held := b.batched(m, batch); held != nil {
 		b.store.Begin(batch)
 		for i, h := range held {
@@ -414,12 +410,12 @@ func (b *Book) batched(m *protocol.Verdicts, batch *settled.Batch) []*Held {
 }
 
 func (b *Book) decideOne(seal *protocol.Seal, leaf *protocol.Leaf, h *Held) {
-	b.certificates = append(b.certificates, protocol.Certificate{Seal: *seal, Path: leaf.Path})
+	b.certificate = protocol.Certificate{Seal: *seal, Path: leaf.Path}
 	state := protocol.Refunded
 	if leaf.Execute {
 		state = protocol.Executed
 	}
 	for ; h != nil; h = h.sibling {
-		b.settle(h, state, leaf.Acceptance, &b.certificates[len(b.certificates)-1])
+		b.settle(h, state, leaf.Acceptance, &b.certificate)
 	}
 }

@@ -145,7 +145,11 @@ func TestEveryReplicaKeepsABatchsProofs(t *testing.T) {
 		}
 		var shown []protocol.Escrow
 		books[0].OnChange = func(*protocol.Escrow, *Held, *Holders, *Holders) {}
-		books[2].OnChange = func(e *protocol.Escrow, _ *Held, _, _ *Holders) { shown = append(shown, *e) }
+		books[2].OnChange = func(e *protocol.Escrow, _ *Held, _, _ *Holders) {
+			if shown = append(shown, *e); e.Certificate != nil {
+				shown[len(shown)-1].Certificate = new(*e.Certificate)
+			}
+		}
 		apply := func(body wire.Value) {
 			w, c := new(Writer), &Command{Caller: wallet, Verified: true, Body: body}
 			w.Add(c)

@@ -71,7 +71,9 @@ func path(owner protocol.PublicKey, p *protocol.Prepare) []string {
 func (b *backlog) push(c *Caller, p party, e *protocol.Escrow, payer *book.Holders) {
 	next := &change{id: e.ID, cursor: e.Cursor, party: p, own: p.payer && (c.stream.present == 0 || b.unseen[e.ID])}
 	if next.held = e.State == protocol.Prepared; e.State == protocol.Executed && c.stream.current && len(b.order) < maxCopied {
-		next.final = new(p.view(e))
+		if next.final = new(p.view(e)); e.Certificate != nil {
+			next.final.Certificate = new(*e.Certificate)
+		}
 	}
 	b.order = append(b.order, next)
 	if c.stream.present == 0 && e.Payee != "" {

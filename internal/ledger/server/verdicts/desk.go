@@ -26,11 +26,9 @@ type Desk struct {
 	asker     *questions.Asker
 	directory *config.Directory
 
-	tally      *Tally
-	burdens    map[uint64]int // By sender, of the verdicts that wait for the log.
-	unread     []word
-	unreadSize int
-	taken      []*payment
+	tally   *Tally
+	burdens map[uint64]int // By sender, of the verdicts that wait for the log.
+	taken   []*payment
 }
 
 // A burden is the work that a queued verdict will make.
@@ -66,52 +64,23 @@ func (d *Desk) voter(now protocol.Instant, from *config.Member, committee protoc
 
 // Votes takes a member's.
 func (d *Desk) Votes(now protocol.Instant, from *config.Member, m *protocol.Votes) {
-	if m.Valid() {
-		d.put(word{came: now, from: from, votes: m}, len(m.Roots)+len(m.Payments))
+	if voter, ok := d.voter(now, from, m.Committee); ok {
+		for some := range slices.Chunk(m.Payments, warm.Group) {
+			d.book.ExpectAwaiting(some)
+		}
+		d.tally.Votes(now, voter, m)
 	}
 }
 
 // Leaves takes a member's.
 func (d *Desk) Leaves(now protocol.Instant, from *config.Member, m *protocol.Leaves) {
-	d.put(word{came: now, from: from, leaves: m}, book.Size(&protocol.Verdicts{Leaves: m.Leaves})/len(protocol.Hash{}))
-}
-
-// A word is one of those, until the votes are next counted. All that is said of a payment is then read together, while it is in the cache.
-type word struct {
-	came   protocol.Instant
-	from   *config.Member
-	votes  *protocol.Votes
-	leaves *protocol.Leaves
-}
-
-// mostUnread is in hashes, and a message counts for some more.
-const mostUnread, perWord = 1 << 15, 16
-
-func (d *Desk) put(w word, hashes int) {
-	if d.unread, d.unreadSize = append(d.unread, w), d.unreadSize+perWord+hashes; d.unreadSize > mostUnread {
-		d.read()
-	}
-}
-
-func (d *Desk) read() {
-	for _, w := range d.unread {
-		if m := w.votes; m != nil {
-			if voter, ok := d.voter(w.came, w.from, m.Committee); ok {
-				for some := range slices.Chunk(m.Payments, warm.Group) {
-					d.book.ExpectAwaiting(some)
-				}
-				d.tally.Votes(w.came, voter, m)
-			}
-		} else if voter, ok := d.voter(w.came, w.from, w.leaves.Committee); ok {
-			for some := range slices.Chunk(w.leaves.Leaves, warm.Group) {
-				d.book.ExpectLeaves(some)
-			}
-			d.asker.NoteStrays(w.came, w.from.Name, w.leaves.Committee, w.leaves.Leaves)
-			d.tally.Leaves(w.came, voter, w.leaves)
+	if voter, ok := d.voter(now, from, m.Committee); ok {
+		for some := range slices.Chunk(m.Leaves, warm.Group) {
+			d.book.ExpectLeaves(some)
 		}
+		d.asker.NoteStrays(now, from.Name, m.Committee, m.Leaves)
+		d.tally.Leaves(now, voter, m)
 	}
-	clear(d.unread)
-	d.unread, d.unreadSize = d.unread[:0], 0
 }
 
 // Verdicts takes some that came bare, from any member. They are verified before they queue, so that the other
@@ -133,12 +102,11 @@ func (d *Desk) Verdicts(now protocol.Instant, from *config.Member, m *protocol.V
 }
 
 // Heard reports whether there are votes to count.
-func (d *Desk) Heard() bool { return len(d.unread) > 0 || d.tally.Heard() }
+func (d *Desk) Heard() bool { return d.tally.Heard() }
 
 // Count queues the certificates that the votes have completed, and asks for those that are overdue.
 // It returns who has voted for payments that are slow to settle, and when it must next be called.
 func (d *Desk) Count(now protocol.Instant, strain time.Duration) ([]*Roll, protocol.Instant) {
-	d.read()
 	d.tally.Strain(strain)
 	news := d.tally.Ready(now)
 	for _, v := range news.Forgers {

@@ -34,7 +34,7 @@ func (t *Tally) roll(p *payment, absent protocol.Instant) *Roll {
 	if t.called.root == p.root && slices.Equal(t.called.fast, p.fast) {
 		return nil
 	}
-	t.called = hearing{root: p.root, fast: append(t.called.fast[:0], p.fast...)}
+	t.called = p.hearing
 	// A liar may name the payment and vote for something else, so a vote counts only for a root that a quorum has.
 	root, ok := commonRoot(p)
 	if !ok {

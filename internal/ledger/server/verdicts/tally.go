@@ -58,7 +58,6 @@ type payment struct {
 	reminders uint64           // The set of members that have sent one of it.
 	hearing
 	burden
-	room usual
 }
 
 // A timed is a payment in a timer, which may outlast it.
@@ -68,13 +67,6 @@ type timed struct {
 }
 
 func (p timed) matters() bool { return p.use == p.during && p.heard() }
-
-// usual is room for the lists of a hearing, if the committee has four members and one of them sends a leaf.
-type usual struct {
-	ballots [4]*ballot.Ballot
-	fast    [4]fastVote
-	leaves  [1]offer
-}
 
 // mostSpare bounds the payments that are kept to be used again.
 const mostSpare = 2048
@@ -226,7 +218,6 @@ func (t *Tally) Votes(now protocol.Instant, from Voter, m *protocol.Votes) {
 // Leaves takes a member's.
 func (t *Tally) Leaves(now protocol.Instant, from Voter, m *protocol.Leaves) {
 	defer t.time(now)
-	var acceptances []protocol.Proof
 	for i := range m.Leaves {
 		leaf := m.Leaves[i]
 		if len(leaf.Path) > protocol.MaxPath || leaf.Acceptance != nil && len(leaf.Acceptance.Path) > protocol.MaxAnswerPath {
@@ -236,12 +227,7 @@ func (t *Tally) Leaves(now protocol.Instant, from Voter, m *protocol.Leaves) {
 			p.drop(from.Place)
 			p.root = cmp.Or(p.root, m.Root)
 			if leaf.Execute && leaf.Acceptance == nil && m.Signature != nil && len(leaf.Path) <= protocol.MaxAnswerPath {
-				// Whoever keeps one keeps all that share its memory, and only a leaf that is awaited may take any.
-				if len(acceptances) == cap(acceptances) {
-					acceptances = make([]protocol.Proof, 0, min(len(m.Leaves)-i, warm.Group))
-				}
-				acceptances = append(acceptances, protocol.Proof{Path: leaf.Path, Signature: *m.Signature})
-				leaf.Acceptance = &acceptances[len(acceptances)-1]
+				leaf.Acceptance = &protocol.Proof{Path: leaf.Path, Signature: *m.Signature}
 			}
 			p.leaves = append(p.leaves, offer{leaf, m.Root, from.Place, false})
 		}
@@ -264,10 +250,7 @@ func (t *Tally) touch(now protocol.Instant, id protocol.PaymentID, under protoco
 		return nil
 	}
 	if !p.heard() {
-		p.hearing = hearing{committee: c, began: now, ballots: p.room.ballots[:], fast: p.room.fast[:], leaves: p.room.leaves[:0]}
-		if n := len(c.Members); n != len(p.ballots) {
-			p.ballots, p.fast = make([]*ballot.Ballot, n), make([]fastVote, n)
-		}
+		p.hearing = hearing{committee: c, began: now, ballots: make([]*ballot.Ballot, len(c.Members)), fast: make([]fastVote, len(c.Members))}
 		t.fresh = append(t.fresh, timed{p, p.use})
 	}
 	if !p.touched {
@@ -293,7 +276,7 @@ func (t *Tally) Settled(h *book.Held) (roll *Roll) {
 	if p.heard() {
 		roll = t.roll(p, math.MaxInt64)
 	}
-	h.Progress, p.held, p.hearing, p.room = nil, nil, hearing{}, usual{}
+	h.Progress, p.held, p.hearing = nil, nil, hearing{}
 	if !p.touched && len(t.spare) < mostSpare {
 		t.spare = append(t.spare, p)
 	}
@@ -340,7 +323,7 @@ func (t *Tally) review(now protocol.Instant, p *payment, news *News) {
 		}
 	}
 	if now.Sub(p.began) >= life && !p.wantsAsking() {
-		p.hearing, p.room = hearing{}, usual{}
+		p.hearing = hearing{}
 	} else {
 		t.fresh = append(t.fresh, timed{p, p.use})
 	}
