@@ -135,7 +135,7 @@ func (l *leader) changed(e *protocol.Escrow, h *book.Held, payer, payee *book.Ho
 			l.lister.Voted(l.clock, l.directory, roll, e.Terms.Receiver)
 		}
 	}
-	l.callers.Publish(e, payer, payee)
+	l.callers.Publish(e, h, payer, payee)
 }
 
 func (l *leader) adopted(charter *protocol.Charter) {

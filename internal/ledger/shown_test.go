@@ -32,3 +32,30 @@ func TestABalanceSaysWhetherItsOlderEscrowsHaveBeenSent(t *testing.T) {
 		}
 	}
 }
+
+// A held escrow has room for the places of only a few streams.
+func TestAWatcherThatBeginsAgainIsStillToldBriefly(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	carol, wallet := c.member("carol"), c.member("wallet")
+	long := wallet.prepareMany(1, "1", "carol", c.now.Add(time.Hour))[0]
+	seen := carol.watch(protocol.Watch{After: protocol.Present, Held: true, Places: 2}, nil)
+	for range 6 {
+		c.pass(time.Second)
+		carol.client.ShowHeldAgain()
+	}
+	for i := range 6 {
+		p := long
+		if c.pass(time.Second); i < 5 { // Each of these needs the other place.
+			p = escrow(protocol.Universal, slot("2", i), "carol", c.now.Add(time.Hour))
+			wallet.ok(p)
+			c.pass(time.Second)
+		}
+		carol.heard = nil
+		carol.ok(&protocol.Claim{Escrow: p.On("L"), Signature: receiver.Sign(p.Terms.ID().Acceptance())})
+		changes := heard[*protocol.Changes](carol)
+		if len(changes) != 1 || len(changes[0].Escrows) > 0 || seen[p.On("L")].State != protocol.Executed {
+			t.Fatalf("execution %d comes as %+v", i, changes)
+		}
+	}
+}

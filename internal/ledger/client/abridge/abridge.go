@@ -5,7 +5,6 @@ package abridge
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"example.com/relay/internal/node/warm"
@@ -20,6 +19,8 @@ type View struct {
 	Tag          uint64 // Of the watcher's Kept request that has just prepared it, if the watcher is only its payer.
 	// Unsure says that the slot may come to hold another escrow, or this one be shown otherwise. It is then sent whole, and not kept.
 	Unsure bool
+	// Place is where the caller notes the escrow's place in this stream, which is zero while it has none. If it is nil the escrow gets none.
+	Place *int32
 }
 
 // settles reports whether an escrow follows from what is kept of it.
@@ -29,9 +30,8 @@ func (v *View) settles(e *protocol.Escrow) bool {
 
 // A Writer is the ledger's end of one stream. The zero value abridges no settlement.
 type Writer struct {
-	Places int                 // How many the watcher has.
-	kept   map[uint64]int32    // By the start of the ID. An escrow that begins as a kept one does gets no place.
-	ids    []protocol.EscrowID // By place, less one.
+	Places int // How many the watcher has,
+	used   int // and how many of those have ever been filled.
 	free   []int32
 
 	// The rest is of the next message.
@@ -53,8 +53,8 @@ func (w *Writer) Add(e *protocol.Escrow, v *View) (whole *protocol.Escrow) {
 	w.disordered, w.last, w.changes = w.disordered || e.Cursor <= w.last, e.Cursor, w.changes+1
 	b := protocol.Brief{Cursor: e.Cursor, State: e.State}
 	if e.State == protocol.Prepared && !v.Unsure {
-		b.Place = w.keep(&e.ID)
-	} else if place := w.release(&e.ID); !v.Unsure && v.settles(e) {
+		b.Place = w.keep(v.Place)
+	} else if place := w.Release(v.Place); !v.Unsure && v.settles(e) {
 		b.Place = place
 	}
 	switch {
@@ -111,38 +111,27 @@ func (w *Writer) sort() {
 	})
 }
 
-func startOf(id *protocol.EscrowID) uint64 { return binary.LittleEndian.Uint64(id[:]) }
-
 // keep returns an escrow's place, or zero if it can have none.
-func (w *Writer) keep(id *protocol.EscrowID) int {
-	place := w.kept[startOf(id)]
+func (w *Writer) keep(place *int32) int {
 	switch last := len(w.free) - 1; {
-	case place != 0 && w.ids[place-1] == *id:
-		return int(place)
-	case place != 0, last < 0 && len(w.ids) >= w.Places:
+	case place == nil:
 		return 0
+	case *place != 0:
 	case last >= 0:
-		place, w.free = w.free[last], w.free[:last]
-		w.ids[place-1] = *id
-	default:
-		w.ids = append(w.ids, *id)
-		place = int32(len(w.ids))
+		*place, w.free = w.free[last], w.free[:last]
+	case w.used < w.Places:
+		w.used++
+		*place = int32(w.used)
 	}
-	if w.kept == nil {
-		w.kept = map[uint64]int32{}
-	}
-	w.kept[startOf(id)] = place
-	return int(place)
+	return int(*place)
 }
 
-func (w *Writer) release(id *protocol.EscrowID) int {
-	place := w.kept[startOf(id)]
-	if place == 0 || w.ids[place-1] != *id {
-		return 0
+// Release takes an escrow's place from it, and returns which that was. It is for one that has settled, if Add will not be told its place.
+func (w *Writer) Release(place *int32) (was int) {
+	if place != nil && *place != 0 {
+		was, w.freed, *place = int(*place), append(w.freed, *place), 0
 	}
-	delete(w.kept, startOf(id))
-	w.freed = append(w.freed, place)
-	return int(place)
+	return was
 }
 
 // recentSeals is how many are compared with the next. The escrows that one seal settles come together.

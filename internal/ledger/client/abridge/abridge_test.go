@@ -2,6 +2,7 @@ package abridge
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -37,8 +38,20 @@ func (s side) shown() change {
 	return change{s.Escrow, View{Payer: s.payer, Payee: s.payee, Acceptance: s.Acceptance, Certificate: s.Certificate, Unsure: s.Amount%16 == 0}}
 }
 
-func write(w *Writer, m *protocol.Changes, changes []change) {
+// A writer notes the places as a ledger would.
+type writer struct {
+	Writer
+	places map[protocol.EscrowID]*int32
+}
+
+func newWriter(places int) writer {
+	return writer{Writer{Places: places}, map[protocol.EscrowID]*int32{}}
+}
+
+func write(w *writer, m *protocol.Changes, changes []change) {
 	for i := range changes {
+		changes[i].Place = cmp.Or(w.places[changes[i].ID], new(int32))
+		w.places[changes[i].ID] = changes[i].Place
 		w.Add(&changes[i].Escrow, &changes[i].View)
 	}
 	w.Finish(m)
@@ -97,7 +110,7 @@ func (h *history) prepare() change {
 func TestAReaderGivesBackWhatItsWriterWasGiven(t *testing.T) {
 	for _, places := range []int{1, 5, 1000} {
 		h := &history{Rand: rand.New(rand.NewPCG(1, uint64(places))), sent: requests{}}
-		w, r, whole, all := Writer{Places: places}, Reader{Places: places}, 0, 0
+		w, r, whole, all := newWriter(places), Reader{Places: places}, 0, 0
 		for range 500 {
 			changes := make([]change, h.IntN(20))
 			for i := range changes {
@@ -127,7 +140,7 @@ func TestAReaderGivesBackWhatItsWriterWasGiven(t *testing.T) {
 }
 
 func TestASealIsSentOnceInAMessage(t *testing.T) {
-	w, changes := Writer{Places: 100}, make([]change, 100)
+	w, changes := newWriter(100), make([]change, 100)
 	for i := range changes {
 		changes[i].ID[0], changes[i].Cursor = byte(i), uint64(1+i)
 	}
@@ -162,23 +175,5 @@ func TestALedgerThatLiesCanHaveOnlySoMuchKept(t *testing.T) {
 	}
 	if r.Read(&protocol.Changes{Briefs: protocol.AppendBriefs(nil, []protocol.Brief{{Cursor: 3, Tag: 9}})}, requests{}) {
 		t.Error("an escrow was made of a request that was never sent")
-	}
-}
-
-func TestEscrowsWhoseIDsBeginAlikeAreNotMistakenForEachOther(t *testing.T) {
-	one, other := protocol.Escrow{ID: protocol.EscrowID{31: 1}, Cursor: 1}, protocol.Escrow{ID: protocol.EscrowID{31: 2}, Cursor: 2}
-	w, r := Writer{Places: 2}, Reader{Places: 2}
-	for _, state := range []protocol.State{protocol.Prepared, protocol.Executed} {
-		var m protocol.Changes
-		one.State, other.State = state, state
-		if write(&w, &m, []change{{Escrow: one}, {Escrow: other}}); !r.Read(&m, requests{}) || len(r.Escrows) != 2 {
-			t.Fatalf("%d were read", len(r.Escrows))
-		}
-		for _, e := range r.Escrows {
-			if (e.ID == one.ID) != (e.Cursor == one.Cursor) || e.State != state {
-				t.Errorf("got %+v", e)
-			}
-		}
-		one.Cursor, other.Cursor = 4, 3
 	}
 }

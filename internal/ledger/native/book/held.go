@@ -32,9 +32,16 @@ type Held struct {
 
 // Marks are what a leader notes of a held escrow, which spares it tables of its own. They decide nothing in the book.
 type Marks struct {
-	Claimed  bool  // Its reserved claim has come, true or false.
-	Prompts  uint8 // How often its payer has had the notaries asked about it.
-	Progress any   // How far its verdict has come. Only a payment's first escrow has this.
+	Claimed  bool     // Its reserved claim has come, true or false.
+	Prompts  uint8    // How often its payer has had the notaries asked about it.
+	Progress any      // How far its verdict has come. Only a payment's first escrow has this.
+	Places   [4]Place // Where its watchers keep it. Any more are sent its settlement whole.
+}
+
+// A Place is one of those. Streams are numbered from 1.
+type Place struct {
+	Stream uint32
+	Number int32
 }
 
 // ClearMarks is for a new leader.

@@ -56,6 +56,7 @@ type change struct {
 	id     protocol.EscrowID
 	cursor uint64
 	held   bool
+	place  int32 // That it had while it was held, if it has settled.
 	final  *protocol.Escrow
 	party  party
 	payee  string // If it counts among the older.
@@ -68,12 +69,15 @@ func path(owner protocol.PublicKey, p *protocol.Prepare) []string {
 	return []string{string(owner[:]), p.Payer, p.Route.Origin, p.Payee}
 }
 
-func (b *backlog) push(c *Caller, p party, e *protocol.Escrow, payer *book.Holders) {
+func (b *backlog) push(c *Caller, p party, e *protocol.Escrow, place *int32, payer *book.Holders) {
 	next := &change{id: e.ID, cursor: e.Cursor, party: p, own: p.payer && (c.stream.present == 0 || b.unseen[e.ID])}
 	if next.held = e.State == protocol.Prepared; e.State == protocol.Executed && c.stream.current && len(b.order) < maxCopied {
 		if next.final = new(p.view(e)); e.Certificate != nil {
 			next.final.Certificate = new(*e.Certificate)
 		}
+	}
+	if place != nil && !next.held {
+		next.place, *place = *place, 0
 	}
 	b.order = append(b.order, next)
 	if c.stream.present == 0 && e.Payee != "" {
@@ -184,15 +188,15 @@ func (cs *Set) full(s *stream) bool {
 }
 
 // offer sends a change if it can, and otherwise adds it to the backlog.
-func (cs *Set) offer(c *Caller, p party, e *protocol.Escrow) {
+func (cs *Set) offer(c *Caller, p party, e *protocol.Escrow, place *int32) {
 	b := &c.stream.backlog
 	if b.queue.Len() == 0 {
 		b.since, b.takenBefore = cs.now, b.taken
 	}
 	if !b.windowed || b.queue.Len() == 0 && cs.open(c.stream) || cs.cannotWait(c, p, e) {
-		b.count(cs.now, cs.show(c, p, e))
+		b.count(cs.now, cs.show(c, p, e, place))
 	} else {
-		b.push(c, p, e, cs.book.Holders(e.Payer))
+		b.push(c, p, e, place, cs.book.Holders(e.Payer))
 		cs.watchers.unsettled = true
 		cs.noticeSettled(c, p, e)
 	}
@@ -214,7 +218,7 @@ func (cs *Set) Overtake(c *Caller, id protocol.EscrowID, reply protocol.Reply) b
 		return false
 	}
 	if e := cs.book.Escrow(id, false); e != nil && e.State != protocol.Prepared && e.Cursor > s.through() && c.party(e, cs.book).any() {
-		cs.show(c, c.party(e, cs.book), e)
+		cs.show(c, c.party(e, cs.book), e, nil)
 	}
 	cs.changes(c, true)
 	s.overtaking = append(s.overtaking, new(reply))
@@ -225,7 +229,7 @@ func (cs *Set) Overtake(c *Caller, id protocol.EscrowID, reply protocol.Reply) b
 // The command may repeat one from an earlier link, whose change did not go ahead as a caller's own do.
 func (cs *Set) ShowAhead(c *Caller, e *protocol.Escrow) {
 	if s := c.stream; s != nil && s.present != 0 && e.Cursor >= s.backlog.oldest() && e.Cursor > s.After {
-		cs.show(c, c.party(e, cs.book), e)
+		cs.show(c, c.party(e, cs.book), e, nil)
 	}
 }
 
@@ -267,12 +271,17 @@ func (cs *Set) drainBacklogs() {
 		for end := work + max(cs.scan*MaxPage/MaxScan, 1); s.backlog.queue.Len() > 0 && cs.open(s) && work < end; work++ {
 			next := s.backlog.pop()
 			cs.changes(c, true)
+			place := &next.place
+			if next.held {
+				place = nil
+			}
 			if e := cs.recall(next, s); e != nil {
-				s.backlog.count(cs.now, cs.show(c, next.party, e))
+				s.backlog.count(cs.now, cs.show(c, next.party, e, place))
 			} else if !next.held && next.cursor <= cs.store.From() {
 				cs.skipToFloor(c)
 				break
 			}
+			s.writer.Release(place)
 			cs.out.WakeAt(1)
 		}
 		w.unsettled = w.unsettled || work > 0 || s.backlog.queue.Len() > 0

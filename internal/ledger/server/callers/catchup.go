@@ -107,7 +107,7 @@ func (cs *Set) showHeld(c *Caller, work *int) bool {
 			return false
 		}
 		if p := c.party(e, cs.book); p.any() {
-			cs.offer(c, p, e)
+			cs.offer(c, p, e, nil)
 			passed += cheaper / 4
 		}
 		s.held = e.Cursor
@@ -144,7 +144,7 @@ func (cs *Set) showChanges(first *stream, work *int) {
 				if p.payer && s.Proofs {
 					r.Certificate = cs.store.Certificate(r)
 				}
-				cs.offer(c, p, &r.Escrow)
+				cs.offer(c, p, &r.Escrow, nil)
 			}
 		}
 		through, scanned = r.Cursor, scanned+1

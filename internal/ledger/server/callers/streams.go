@@ -21,6 +21,8 @@ type watchers struct {
 	all      []*Caller
 	behind   []*Caller // Those whose streams are not current, in turn.
 	operator *Caller
+	begun    uint32                      // How many streams have,
+	live     map[uint32]bool             // and the numbers of those that have not ended.
 	of       map[*book.Holders][]*Caller // What watchersOf has found, since a stream last began or ended.
 	drained  int                         // Whose backlog, among all, was last read.
 	paged    protocol.Instant
@@ -33,13 +35,14 @@ type watchers struct {
 }
 
 func newWatchers() watchers {
-	return watchers{of: map[*book.Holders][]*Caller{}, scans: flow.Limit{PerSecond: scansPerSecond, Burst: scanBurst}, firstNotices: flow.Limit{PerSecond: 1, Burst: 2}}
+	return watchers{live: map[uint32]bool{}, of: map[*book.Holders][]*Caller{}, scans: flow.Limit{PerSecond: scansPerSecond, Burst: scanBurst}, firstNotices: flow.Limit{PerSecond: 1, Burst: 2}}
 }
 
 // A stream is one Watch. It reads the book until it is current, and from then on
 // is given each change as it happens.
 type stream struct {
 	protocol.Watch
+	number   uint32
 	barrier  int                // A stream is live once it is current and this has counted down.
 	charters []protocol.Charter // Yet to be sent, at the start.
 	held     uint64             // With Held: the escrows held up to this cursor have been sent.
@@ -74,7 +77,8 @@ const (
 func (cs *Set) Watch(c *Caller, m *protocol.Watch) {
 	queued := c.stream != nil && c.stream.barrier == barrierWanted
 	cs.unwatch(c)
-	c.stream = &stream{Watch: *m, barrier: barrierWanted, charters: cs.book.Charters(), cursor: m.After}
+	cs.watchers.begun++
+	c.stream = &stream{Watch: *m, number: cs.watchers.begun, barrier: barrierWanted, charters: cs.book.Charters(), cursor: m.After}
 	c.stream.writer.Places = min(max(m.Places, 0), protocol.MaxPlaces)
 	if c.stream.window = uint64(WindowChunks * cs.chunk); c.Wallet {
 		c.stream.window = uint64(walletChunks * cs.chunk)
@@ -84,6 +88,7 @@ func (cs *Set) Watch(c *Caller, m *protocol.Watch) {
 	}
 	w := &cs.watchers
 	w.all, w.behind = append(w.all, c), append(w.behind, c)
+	w.live[w.begun] = true
 	clear(w.of)
 	if c.Operator {
 		w.operator = c
@@ -98,6 +103,7 @@ func (cs *Set) unwatch(c *Caller) {
 		return
 	}
 	w, is := &cs.watchers, func(other *Caller) bool { return other == c }
+	delete(w.live, c.stream.number)
 	c.stream, w.all, w.behind = nil, slices.DeleteFunc(w.all, is), slices.DeleteFunc(w.behind, is)
 	if clear(w.of); w.operator == c {
 		w.operator = nil
@@ -178,8 +184,26 @@ func (cs *Set) sendChanges(c *Caller) {
 // briefSize is what a Brief counts for in a window, without its proofs. That is several times its bytes, for the watcher's work.
 const briefSize = 128
 
-// show adds an escrow to a caller's next message, and returns what it takes of the window.
-func (cs *Set) show(c *Caller, p party, e *protocol.Escrow) int {
+// placeOf returns where a stream's place for an escrow is noted, or nil.
+func (cs *Set) placeOf(s *stream, h *book.Held) *int32 {
+	if h == nil || s.writer.Places == 0 {
+		return nil
+	}
+	i := slices.IndexFunc(h.Places[:], func(p book.Place) bool { return p.Stream == s.number || p.Stream == 0 })
+	if i < 0 {
+		i = slices.IndexFunc(h.Places[:], func(p book.Place) bool { return !cs.watchers.live[p.Stream] })
+	}
+	if i < 0 {
+		return nil
+	}
+	if h.Places[i].Stream != s.number {
+		h.Places[i] = book.Place{Stream: s.number}
+	}
+	return &h.Places[i].Number
+}
+
+// show adds an escrow to a caller's next message, and returns what it takes of the window. Its place need not be given if it is held.
+func (cs *Set) show(c *Caller, p party, e *protocol.Escrow, place *int32) int {
 	s, window := c.stream, cs.book.Window()
 	// A payee must not act on a frozen escrow. It is shown when it thaws or settles.
 	if p.payee = p.payee && !window.Freezes(e) || c.Operator; !p.any() || c.Waits && e.Terms.Mode == protocol.Atomic { // A waiting node only claims.
@@ -198,6 +222,9 @@ func (cs *Set) show(c *Caller, p party, e *protocol.Escrow) int {
 	}
 	if e.State == protocol.Prepared && !s.Bare && !p.payee && c == cs.applying && s.writer.Places > 0 {
 		view.Tag = cs.keptTag
+	}
+	if view.Place = place; place == nil && e.State == protocol.Prepared {
+		view.Place = cs.placeOf(s, cs.book.Holding(e.ID))
 	}
 	whole := s.writer.Add(e, &view)
 	if whole != nil && len(whole.Route.Letters) == 1 && !c.Operator {
@@ -267,24 +294,28 @@ func (cs *Set) audience(payer, payee *book.Holders) iter.Seq2[*Caller, party] {
 }
 
 // Publish gives a change to the current streams that should see it.
-func (cs *Set) Publish(e *protocol.Escrow, payer, payee *book.Holders) {
+func (cs *Set) Publish(e *protocol.Escrow, h *book.Held, payer, payee *book.Holders) {
 	for c, p := range cs.audience(payer, payee) {
 		cs.noticeLate(c, p, e)
-		switch s := c.stream; {
-		case !s.current:
-			continue
+		s, current := c.stream, c.stream.current
+		place := cs.placeOf(s, h)
+		switch {
+		case !current:
 		case c == cs.applying, p.payer && !c.Wallet && e.State == protocol.Executed && e.Terms.Mode == protocol.Universal:
 			// These go ahead of the backlog and the window, since nobody else can make many of them. The caller has either
 			// caused this itself, or forwarded the payment and must now claim, and that news costs far less than a claim.
-			cs.show(c, p, e)
+			cs.show(c, p, e, place)
 		case len(s.backlog.order) >= maxBacklog:
 			s.current, s.present, s.cursor = false, 0, e.Cursor-1
 			cs.watchers.behind = append(cs.watchers.behind, c)
 			cs.changes(c, true)
 		default:
-			cs.offer(c, p, e)
+			cs.offer(c, p, e, place)
 		}
-		if c.stream.size >= cs.chunk {
+		if e.State != protocol.Prepared {
+			s.writer.Release(place)
+		}
+		if current && s.size >= cs.chunk {
 			cs.sendChanges(c)
 		}
 	}

@@ -171,6 +171,10 @@ func (d *Desk) queue(c intake.Command, seal *protocol.Seal, leaves []protocol.Le
 	}
 	for len(leaves) > 0 {
 		n := cmp.Or(book.BatchLen(leaves), len(leaves))
+		// A receipt's seal is kept for good, so the history can refer the others to that one, if it comes first.
+		if i := slices.IndexFunc(payments[:n], func(p *payment) bool { return !p.held.HasTrail() }); i > 0 {
+			leaves[0], leaves[i], payments[0], payments[i] = leaves[i], leaves[0], payments[i], payments[0]
+		}
 		c.Body, c.Verified, c.Work = &protocol.Verdicts{Seal: *seal, Leaves: leaves[:n:n]}, true, 0
 		for _, p := range payments[:n] {
 			c.Work += p.size
