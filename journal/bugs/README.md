@@ -1093,7 +1093,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3421](3421-the-console-shows-what-is-not-so.md) | B | The console hides a connector that is down, a lost quorum and an account that it has opened | an independent trial | fixed | `TestACommitteeIsStillShownWhileNoMemberIsReady` |
 | [3422](3422-an-export-of-the-future.md) | B | An export from a day that has not begun opens with today's balances | an independent trial | fixed | `TestNoExportOpensAtATimeThatHasNotCome` |
 | [3423](3423-slow-answer-fails-other-payments.md) | E | One slow answer from a bank's core fails other payments | an independent trial | **open** | `TestOneSlowAnswerFromACoreFailsNoOtherPayment` |
-| [3424](3424-wrong-clock-keeps-its-post.md) | E | An active wallet or connector whose clock is an hour wrong fails its payments, and its standby does not take over | an independent trial | **open** | `TestAStandbyTakesOverFromANodeWhoseClockIsWrong` |
+| [3424](3424-wrong-clock-keeps-its-post.md) | E | An active wallet or connector whose clock is an hour wrong fails its payments, and its standby does not take over | an independent trial | fixed | `TestAStandbyTakesOverFromANodeWhoseClockIsWrong` |
 | [3425](3425-unread-streams-fill-memory.md) | E | Event streams that the provider does not read fill its wallet's memory | an independent trial | fixed | `TestTheProvidersUnreadStreamsShareOneBound` |
 | [3426](3426-one-deadline-is-refunded-late.md) | E | Many atomic payments with one deadline are refunded late | an independent trial | **open** | `TestManyPaymentsWithOneDeadlineAreRefundedInTime` |
 | [3427](3427-open-payments-has-moved-on.md) | E | Open Payments lacks what clients of its newer versions expect | an independent trial | **open** | `TestWhatNewerClientsOfOpenPaymentsExpect` |
@@ -1110,7 +1110,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3561](3561-a-revocation-renumbers-a-holder.md) | B | A revocation takes a pooled holder's payments from it, if its closing was repeated | CI | fixed | `TestATheftLeavesAHolderItsPaymentsThoughItsClosingWasRepeated` |
 | [3580](3580-a-fed-price-is-quoted-after-its-end.md) | B | A quote gives a fed price after it has ended, if its connector has hung | an independent trial | fixed | `TestAFedPriceIsNotQuotedAfterItsEndThoughItsConnectorHasHung` |
 | [3640](3640-a-starved-machine-pays-little-in-both-modes.md) | E | With a quarter of its cores, a network that carries both modes pays under 15% of its top rate | a benchmark | **open** | `TestAStarvedMachineStillPaysInBothModesAtOnce` |
-| [3641](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) | A | A ledger that is flooded on a machine with no CPU left keeps changing its leader, and a claim is late | a benchmark | **open** | `TestAFloodOnAFullMachineCostsNoConnectorMoney` |
+| [3641](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) | A | A ledger that is flooded on a machine with no CPU left keeps changing its leader, and a claim is late | a benchmark | fixed | `TestAStarvedLeaderUnderAFloodKeepsItsPlaceAndTakesClaims` |
 | [3660](3660-a-closing-omits-settled-breaks.md) | B | A closing after a restore does not list the payments that the suspense account has made good | an independent trial | fixed | `TestAClosingDuringTheHaltListsOnceWhatASettledBreakHasPaid` |
 | [3661](3661-a-repeat-pays-after-the-suspense-account.md) | A | A repeat pays a receiver again whom the suspense account has paid for a hop in doubt | an independent trial | fixed | `TestARepeatDoesNotPayAReceiverWhomTheSuspenseAccountHasPaid` |
 | [3662](3662-a-later-backup-holds-the-only-hop.md) | A | A payment that only a later backup holds is not put back, though both its wallets have the signature | an independent trial | fixed | `TestAPaymentThatOnlyALaterBackupHoldsIsPutBackFromItsWalletsSignatures` |
@@ -1135,6 +1135,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3761](3761-a-refund-is-announced-again-after-a-restore.md) | B | A refund that a restore has lost is announced again, under a new webhook id | a long run | fixed | `TestARefundThatARestoreLosesKeepsItsWebhookID` |
 | [3801](3801-an-attempt-follows-one-that-was-put-back.md) | A | A ledger takes a third attempt after the first has been paid over its refund | a review | fixed | `TestNoAttemptFollowsOneThatWasPutBack` |
 | [3802](3802-a-break-is-listed-after-the-closing.md) | A | An account can change hands before another ledger's wallet has listed the break that is owed to it | a review | fixed | `TestNoAccountIsClosedWhileABreakMayYetBeListedForIt` |
+| [3820](3820-a-swamped-receiver-is-left-idle.md) | E | A receiver's wallet that a surge has made the bottleneck is idle for a third of the time | the simulator | **open** | `TestASurgeIsCarriedAtTheReceiversCapacity` |
 | [3910](3910-a-restarted-wallet-keeps-its-ledger-shut.md) | D | A wallet that restarts during a restore keeps its ledger shut | the simulator | fixed | `TestAStartDoesNotWaitForARecordThatARestoredLedgerLacks` |
+| [3970](3970-a-closing-during-the-halt.md) | A | A break pays the next holder of an account that changed hands during a restore's halt | an independent trial | **open** | `TestABreakDoesNotPayTheHolderThatCameDuringTheHalt` |
 
 <!-- lab/bugs/list ends here. -->
