@@ -48,6 +48,8 @@ func (c *Connector) admit(terms *protocol.Terms, ledger string, r liquidity.Requ
 			return d
 		}
 		d.refusal = protocol.OverLimit
+	} else if a := c.accounts[ledger]; a != nil && refusal == protocol.LedgerSlow {
+		a.news.use(c.now, r.Origin, false)
 	}
 	c.books.refused(c.now, terms.ID(), ledger, r, d)
 	return d

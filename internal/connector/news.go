@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/connector/liquidity"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
@@ -22,8 +23,10 @@ const (
 	freeSwings      = 3
 	// A rise of the free money by so many times is no swing.
 	refill = 8
-	// briefPause is time for a failover. An idle wallet hears only of a longer one.
-	briefPause = 2 * time.Second
+	// Ledgers are slow by fits when machines are full, and that is no time to tell everybody twice of each fit. So a wallet hears of a
+	// pause only when it has a payment within pauseNear of it, unless the ledger has been out of reach for longPause.
+	pauseNear = 500 * time.Millisecond
+	longPause = 2 * time.Second
 
 	// Everybody's room is worked out again when enough money has moved, or after reviewEvery.
 	reviewEvery = time.Second
@@ -59,13 +62,13 @@ func (n *news) find(wallet string) *reader {
 	return nil
 }
 
+// use takes note of a wallet's payment out of the account, which may have been refused.
 func (n *news) use(now protocol.Instant, wallet string, admitted bool) {
 	if r := n.find(wallet); r != nil {
-		if now.Sub(r.used) > lately {
+		if r.idle(now) || n.paused != 0 && !r.told.Paused {
 			n.due = now
 		}
-		r.used = now
-		if admitted {
+		if r.used = now; admitted {
 			r.payments++
 		}
 	}
@@ -119,8 +122,10 @@ func (c *Connector) review(a *account, free protocol.Amount) {
 	n, brief := &a.news, false
 	if free == 0 && a.free() > 0 && a.rebuilt && !c.stopping {
 		n.paused = earlier(n.paused, c.now)
-		if brief = c.now.Sub(n.paused) < briefPause; brief {
-			n.due = n.paused.Add(briefPause)
+		away := !a.ledger.Live() || a.ledger.Delay(c.now) > 2*a.ledger.Ledger.Bounds().Worst()
+		brief = !away || c.now.Sub(n.paused) < longPause
+		if brief {
+			n.due = c.now.Add(longPause / 2)
 		}
 	} else {
 		n.paused = 0
@@ -128,7 +133,7 @@ func (c *Connector) review(a *account, free protocol.Amount) {
 	o := offer{free: free, usable: min(free, c.freeFor(a, protocol.Universal)), universal: c.universalLeft(a)}
 	for i := range n.readers {
 		r := &n.readers[i]
-		if brief && r.idle(c.now) && r.told.Ledger != "" {
+		if brief && r.used < n.paused.Add(-pauseNear) && r.told.Ledger != "" {
 			continue
 		}
 		if o.line = (liquidity.Line{}); free > 0 {
@@ -171,8 +176,12 @@ func (c *Connector) tell(a *account, r *reader, o *offer) {
 	}
 	room.Ledger, room.Excess, room.Paused = a.id, n.excess, room.Room == 0 && a.free() > 0
 	if room != r.told && a.rebuilt {
+		e := node.Envelope{To: r.wallet, Message: new(room)}
+		if r.idle(c.now) && room.Room != 0 && r.told.Room != 0 {
+			e.Wait = goodNewsEvery // Cuts come in runs, and may share a packet.
+		}
 		r.told = room
-		c.out.Send(r.wallet, new(room))
+		c.out.Post(e)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/liquidity"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
@@ -133,5 +134,25 @@ func TestOpenPaymentsCountInWhatIsToldOfACeiling(t *testing.T) {
 	d.clock = d.clock.Add(holdTime + time.Millisecond)
 	if d.show("B"); fits() != 1024 {
 		t.Errorf("there is room for 1700 again, and the wallet counts on %d", fits())
+	}
+}
+
+func TestOnlyAWalletThatMeetsABriefPauseHearsOfIt(t *testing.T) {
+	for _, meets := range []bool{true, false} {
+		d := newDesk(t, vfs.NewMem())
+		d.propose(1, 102, 100, protocol.OK)
+		d.clock = d.clock.Add(time.Second)
+		if d.step("B/0", node.Down{}); d.told().Paused {
+			t.Fatal("it was told of a failover at once")
+		}
+		if meets {
+			d.propose(1, 102, 100, protocol.LedgerSlow)
+		} else {
+			d.clock = d.clock.Add(longPause)
+			d.step("", nil)
+		}
+		if !d.told().Paused || d.told().Share != 0 {
+			t.Errorf("meets: %v, and it believes %+v", meets, d.told())
+		}
 	}
 }

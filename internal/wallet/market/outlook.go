@@ -258,9 +258,9 @@ func (o *outlook) DoubtAfterLateNo(now protocol.Instant, passing bool) {
 	o.lateNos = min(o.lateNos+1, 10)
 }
 
-// Overrun reports whether a refusal for want of room is one of the few that put nobody in doubt, and counts it if so.
+// Overrun reports whether a refusal for want of room or of time is one of the few that put nobody in doubt, and counts it if so.
 func (o *outlook) Overrun(why protocol.Refusal) bool {
-	if why != protocol.OverLimit && why != protocol.NoLiquidity || o.goodwill < paymentsForOverrun {
+	if why != protocol.OverLimit && why != protocol.NoLiquidity && why != protocol.LedgerSlow || o.goodwill < paymentsForOverrun {
 		return false
 	}
 	o.goodwill -= paymentsForOverrun
@@ -279,20 +279,29 @@ type rest struct {
 	said protocol.Instant
 }
 
-// respite is how long that spares it the same question from our other payments.
-const respite = 250 * time.Millisecond
+// respite is how long that spares it the same question from our other payments. A connector that has told us of a pause will tell us of its end.
+const respite, pausedRespite = 250 * time.Millisecond, 2 * time.Second
 
-func (r rest) over(now protocol.Instant) bool { return now.Sub(r.said).Abs() >= respite }
+func (o *outlook) over(now protocol.Instant, r rest) bool {
+	since := now.Sub(r.said).Abs()
+	return since >= pausedRespite || since >= respite && !o.Paused(r.From) && !o.Paused(r.To)
+}
+
+// Paused reports whether a connector has said that it offers nothing on a ledger for a while.
+func (o *outlook) Paused(ledger string) bool {
+	a := o.account(ledger)
+	return a != nil && a.told && a.Paused
+}
 
 // Rest takes such a word.
 func (o *outlook) Rest(now protocol.Instant, from Service) {
-	o.rests = slices.DeleteFunc(o.rests, func(r rest) bool { return r.over(now) || r.Service == from })
+	o.rests = slices.DeleteFunc(o.rests, func(r rest) bool { return o.over(now, r) || r.Service == from })
 	o.rests = append(o.rests, rest{from, now})
 }
 
 // Resting reports whether one is in force.
 func (o *outlook) Resting(now protocol.Instant, from Service) bool {
-	return slices.ContainsFunc(o.rests, func(r rest) bool { return !r.over(now) && r.Service == from })
+	return slices.ContainsFunc(o.rests, func(r rest) bool { return r.Service == from && !o.over(now, r) })
 }
 
 // Consents reports whether a connector may be asked to lock early, which makes the payment wait for its consent.
