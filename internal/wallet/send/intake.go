@@ -19,8 +19,8 @@ type intake struct {
 
 type entry struct {
 	*orders.Request
-	key      paymentKey // Zero unless the call waits for this one's payment.
-	favoured bool       // It has won an appeal.
+	payment  *payment // Nil unless the call waits for it.
+	favoured bool     // It has won an appeal.
 }
 
 func (call *intake) answered(index int, refusal *client.Error) {
@@ -28,7 +28,7 @@ func (call *intake) answered(index int, refusal *client.Error) {
 		call.refused[index] = refusal
 	}
 	if index < len(call.orders) {
-		call.orders[index].key = paymentKey{}
+		call.orders[index].payment = nil
 	}
 	if call.left--; call.left == 0 {
 		if call.orders = nil; call.done != nil {
@@ -113,7 +113,7 @@ func (s *Sender) order(e *entry, wt waiter) *client.Error {
 	case p.Order != *o:
 		return failure{Refusal: protocol.KeyReused}.explain()
 	}
-	if e.key = p.key(); attended {
+	if e.payment = p; attended {
 		s.wait(p, wt)
 	} else {
 		p.unattended = true

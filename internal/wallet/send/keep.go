@@ -3,6 +3,7 @@ package send
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"example.com/relay/internal/ledger/client/ledgerclient"
@@ -35,10 +36,16 @@ const (
 	kept
 )
 
+// keepAfter has a call looked at again. That is put off until commands next leave for our ledger, so that it costs no round and its reads no packet.
 func (s *Sender) keepAfter(d time.Duration, call *intake) {
-	if call.left > 0 && (call.gone == nil || !call.gone()) {
-		s.intakes.Add(s.now.Add(d), call)
+	if call.left == 0 || call.gone != nil && call.gone() {
+		return
 	}
+	if !slices.ContainsFunc(call.orders, func(e entry) bool { return e.payment != nil && e.payment.unplaced() }) {
+		d = max(d, answerTime) // Only if our ledger refuses a slot will there be anything to keep.
+	}
+	at := s.now.Add(d)
+	s.intakes.Add(at.Add(s.home.Departures().Wait(at)), call)
 }
 
 // keepOverdue starts to keep the orders whose calls have waited long enough, unless their slots are about to be filled.
@@ -54,7 +61,7 @@ func (s *Sender) keepOverdue() {
 	for _, call := range calls {
 		var waiting []*payment
 		for i := range call.orders {
-			if p := s.payments[call.orders[i].key]; p != nil && p.keeping == unkept && p.unplaced() && !s.aboutToLock(p) {
+			if p := call.orders[i].payment; p != nil && p.keeping == unkept && p.unplaced() && !s.aboutToLock(p) {
 				p.keeping, waiting = vetting, append(waiting, p)
 			}
 		}
