@@ -18,6 +18,8 @@ const (
 	// usualHead is the longest that we read ourselves, and usualBody the longest that may follow it.
 	usualHead = 4 << 10
 	usualBody = 1 << 20
+	// mostStray is how many bytes of empty lines may follow a body. Some old callers send one.
+	mostStray = 4
 	// idleSlack is by how much a connection may be closed sooner than its IdleTime, so that few requests need move a deadline.
 	idleSlack = time.Second
 )
@@ -103,7 +105,10 @@ func (c *conn) shakeHands() bool {
 // readHead returns the next request up to its first empty line, or nil if that is not within usualHead.
 func (c *conn) readHead(first bool) ([]byte, error) {
 	c.in, c.taken = c.in[:copy(c.in, c.unread())], 0
-	for timed := first; ; {
+	for timed, stray := first, 0; ; {
+		for ; !first && stray < mostStray && len(c.in) > 0 && (c.in[0] == '\r' || c.in[0] == '\n'); stray++ {
+			c.in = c.in[:copy(c.in, c.in[1:])]
+		}
 		if end := bytes.Index(c.in, []byte("\n\r\n")); end >= 0 {
 			return c.in[:end+3], nil
 		} else if len(c.in) == cap(c.in) || bytes.Contains(c.in, []byte("\n\n")) {
