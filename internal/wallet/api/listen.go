@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/api/http1"
 )
 
 // A renewable certificate can change while connections stay open.
@@ -25,9 +26,10 @@ func listen(c *config.Node, certificate *renewable) (net.Listener, error) {
 	if err := certificate.load(c); err != nil {
 		return nil, err
 	}
-	if certificate.current.Load() == nil {
-		return net.Listen("tcp", c.Wallet.Listen)
+	listener, err := http1.Listen(c.Wallet.Listen)
+	if err != nil || certificate.current.Load() == nil {
+		return listener, err
 	}
 	current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate.current.Load(), nil }
-	return tls.Listen("tcp", c.Wallet.Listen, &tls.Config{GetCertificate: current, GetConfigForClient: newUsage().greet})
+	return tls.NewListener(listener, &tls.Config{GetCertificate: current, GetConfigForClient: newUsage().greet}), nil
 }

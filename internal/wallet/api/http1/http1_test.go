@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"reflect"
 	"strings"
 	"sync/atomic"
@@ -150,7 +152,7 @@ func echo(w http.ResponseWriter, r *http.Request) {
 func TestRequestsOfEveryKindShareAConnection(t *testing.T) {
 	serving(t, echo, func(t *testing.T, p *pipes) {
 		c, long := p.dial(), strings.Repeat("x", 3*mostHeld+1)
-		c.send(post("/", "one") + post("/deaf", long) + post("/", long) + post("/slow", "") + post("/", "two") +
+		c.send(post("/", "one") + "\r\n" + post("/deaf", long) + post("/", long) + post("/slow", "") + post("/", "two") +
 			"POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nthree\r\n0\r\n\r\n" + post("/", "four"))
 		for _, want := range []string{"one", "unread", long, "", "two", "three", "four"} {
 			c.expect(t, want)
@@ -213,4 +215,30 @@ func TestAStreamIsSentAsItComesUntilItsReaderHangsUp(t *testing.T) {
 			t.Error("it has outlived its reader")
 		}
 	})
+}
+
+func TestASocketCarriesMoreThanItsBuffersHold(t *testing.T) {
+	l, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	theirs, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer theirs.Close()
+	ours, _ := l.Accept()
+	defer ours.Close()
+	ours.SetReadDeadline(time.Now())
+	if _, err := ours.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("a read past its deadline: %v", err)
+	}
+	ours.SetReadDeadline(time.Time{})
+	go func() { io.Copy(theirs, theirs); theirs.Close() }()
+	text := bytes.Repeat([]byte("0123456"), 4<<20)
+	go func() { ours.Write(text); ours.(interface{ CloseWrite() error }).CloseWrite() }()
+	if echoed, err := io.ReadAll(ours); err != nil || !bytes.Equal(echoed, text) {
+		t.Errorf("%d of %d bytes came back: %v", len(echoed), len(text), err)
+	}
 }
