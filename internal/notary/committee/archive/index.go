@@ -17,10 +17,13 @@ import (
 const (
 	spanBits = 16
 	// A span is full with spanRuns runs, or spanPayments payments in them.
-	spanRuns     = 64
-	spanPayments = 4096
+	spanRuns     = 256
+	spanPayments = 8192
+	// A span with more than a few runs has a sieve, which tells of nearly every new payment at once that it is not there.
+	fewRuns   = 2
+	sieveBits = 1 << 16
 	// spansKept is about how many bytes of spans stay in memory, at least.
-	spansKept = 2 << 20
+	spansKept = 8 << 20
 )
 
 func init() { wire.Stored[run]("notary run of the index", 1) }
@@ -36,6 +39,7 @@ func (r *run) Code(c *wire.Coder) { c.Fields(&r.Page, wire.List(&r.Payments)) }
 type span struct {
 	runs     []run
 	payments int
+	sieve    *[sieveBits / 64]uint64
 	singles  bool // Some of its payments have rows of their own.
 }
 
@@ -69,7 +73,7 @@ func (x *index) span(number uint64) *span {
 	if x.young == nil || x.size > spansKept {
 		x.young, x.old, x.size = map[uint64]*span{}, x.young, 0
 	}
-	x.young[number], x.size = s, x.size+1024+32*s.payments
+	x.young[number], x.size = s, x.size+1024+s.size()
 	return s
 }
 
@@ -80,12 +84,39 @@ func (x *index) read(number uint64) *span {
 	return s
 }
 
-func (s *span) add(r run) { s.runs, s.payments = append(s.runs, r), s.payments+len(r.Payments) }
+func (s *span) size() int {
+	if s.sieve != nil {
+		return 32*s.payments + sieveBits/8
+	}
+	return 32 * s.payments
+}
+
+func (s *span) add(r run) {
+	s.runs, s.payments = append(s.runs, r), s.payments+len(r.Payments)
+	unsifted := s.runs[len(s.runs)-1:]
+	if s.sieve == nil && len(s.runs) > fewRuns && s.payments >= sieveBits/256 {
+		s.sieve, unsifted = new([sieveBits / 64]uint64), s.runs
+	}
+	for i := 0; i < len(unsifted) && s.sieve != nil; i++ {
+		for j := range unsifted[i].Payments {
+			word, bits := sift(&unsifted[i].Payments[j])
+			s.sieve[word] |= bits
+		}
+	}
+}
+
+// sift returns a payment's bits in a sieve. An ID that was chosen to get through only costs the search.
+func sift(id *protocol.PaymentID) (word int, bits uint64) {
+	return int(binary.BigEndian.Uint16(id[:])) % (sieveBits / 64), 1<<(id[2]%64) | 1<<(id[3]%64) | 1<<(id[4]%64)
+}
 
 func (x *index) find(id protocol.PaymentID, deadline protocol.Instant) (page uint64) {
 	s := x.span(spanOf(deadline))
 	if s.singles {
 		page, _ = binary.Uvarint(x.disk.Get(store.Index.PaymentKey(x.id, id, deadline)))
+	}
+	if word, bits := sift(&id); s.sieve != nil && s.sieve[word]&bits != bits {
+		return page
 	}
 	// Only half a snapshot from another branch can name a payment twice. The later page shows that.
 	for i := range s.runs {
@@ -122,8 +153,9 @@ func (x *index) add(p *Page) (changes []store.Change) {
 				r.Payments = append(r.Payments, verdicts[i].Payment)
 			}
 			slices.SortFunc(r.Payments, compareIDs)
+			x.size -= s.size()
 			s.add(r)
-			x.size += 32 * len(r.Payments)
+			x.size += s.size()
 			changes = append(changes, store.Change{Key: store.Runs.Key(x.id, number, p.Number), Value: wire.Append(make([]byte, 0, 16+32*len(r.Payments)), &r)})
 		}
 	}
