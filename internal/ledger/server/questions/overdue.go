@@ -95,7 +95,11 @@ func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) boo
 	for _, q := range append(qs.fresh(now, held, r), qs.overdue(now)...) {
 		owed := qs.room.Held(q.payer) + qs.waiting.Len(q.path...)
 		wait := max(AskAgain, askEach*time.Duration(len(qs.open)), now.Sub(q.Terms.Deadline))
-		qs.repeats.Add(now.Add(min(wait, askAtLeast)), q)
+		due := now.Add(min(wait, askAtLeast))
+		if wait >= 2*AskAgain { // These fall due together, or a ledger that has many would write to every member in every round.
+			due = due.Add(-(due.Sub(0) % AskAgain))
+		}
+		qs.repeats.Add(due, q)
 		if owed <= fewQuestions {
 			few = append(few, q.Terms)
 		} else {
