@@ -48,56 +48,6 @@ type Found struct{ Committee Committee }
 
 func (m *Found) Code(c *wire.Coder) { c.Fields(&m.Committee) }
 
-// MaxAnswers bounds the responses in one Submit, and MaxAnswerPath is the longest path in a tree of so many.
-const (
-	MaxAnswerPath = 8
-	MaxAnswers    = 1 << MaxAnswerPath
-)
-
-// Submit is a batch of a receiver's answers to atomic payments. The same one goes to every member.
-type Submit struct {
-	Committee CommitteeID
-	Responses []Response
-	Signature Signature // Of the Answers of its tree's root.
-	Fast      bool      // Members should vote for the root, and not wait for the log.
-	Carrier   int       // The member who sends the ledgers their Leaves, and the log a batch that gets no seal.
-	Gather    bool      // The carrier sends the ledgers all the votes together, as Seals, so the others need send them none.
-}
-
-func (m *Submit) Code(c *wire.Coder) {
-	c.Fields(&m.Committee, wire.List(&m.Responses), &m.Signature, &m.Fast, &m.Carrier, &m.Gather)
-}
-
-// Verdicts lists what the responses ask for.
-func (m *Submit) Verdicts() []Verdict {
-	verdicts := make([]Verdict, len(m.Responses))
-	for i := range m.Responses {
-		verdicts[i] = Verdict{m.Responses[i].Terms.ID(), m.Responses[i].Accept}
-	}
-	return verdicts
-}
-
-// Submit signs one response or more, all under one committee, as a batch.
-func (k PrivateKey) Submit(responses ...Response) *Submit {
-	m := &Submit{Committee: responses[0].Terms.Committee, Responses: responses}
-	m.Signature = k.Sign(Answers(NewTree(m.Verdicts()).Root()))
-	return m
-}
-
-// A Response is the receiver's answer to one payment.
-type Response struct {
-	Terms    Terms
-	Accept   bool
-	Consents []Consent // In the order of the route. An acceptance needs all that the terms require.
-	// Ledgers says where to send the votes. It only saves time: a ledger
-	// left out asks when the deadline passes.
-	Ledgers []string
-}
-
-func (m *Response) Code(c *wire.Coder) {
-	c.Fields(&m.Terms, &m.Accept, wire.List(&m.Consents), &m.Ledgers)
-}
-
 // WatchVerdicts tells a notary that this replica now leads its ledger, and is
 // the one to push that ledger's verdicts to.
 type WatchVerdicts struct{ Term uint64 }
@@ -201,10 +151,11 @@ type Votes struct {
 	// Payments are those under the roots that concern the ledger which it is sent to. So that
 	// ledger knows what to Ask for, should a faulty member keep a vote or a leaf from it.
 	Payments []PaymentID
+	Gathered bool // Those are all to come in Seals too, or else in a Reminder, so it need not ask.
 }
 
 func (m *Votes) Code(c *wire.Coder) {
-	c.Fields(&m.Committee, &m.Fast, &m.Epoch, &m.Height, wire.List(&m.Roots), &m.Member, &m.Signature, wire.List(&m.Payments))
+	c.Fields(&m.Committee, &m.Fast, &m.Epoch, &m.Height, wire.List(&m.Roots), &m.Member, &m.Signature, wire.List(&m.Payments), &m.Gathered)
 }
 
 // Seal returns what the votes are towards, with none in it yet.
@@ -245,19 +196,19 @@ func (m *Leaves) Code(c *wire.Coder) {
 	c.Fields(&m.Committee, &m.Root, wire.List(&m.Leaves), wire.Optional(&m.Signature))
 }
 
-// Seals are every member's votes for some batches, and the leaves of those that concern one ledger.
+// Seals are every member's votes for some batches, and the lines of those that concern one ledger.
 type Seals struct {
 	Committee CommitteeID
 	Epoch     Hash
 	Rounds    []Round
-	Leaves    []Leaves // Their committee is left out.
+	Batches   []Excerpt
 }
 
-// MaxSealed bounds the Leaves of one Seals, and also the votes in all its rounds.
+// MaxSealed bounds the batches of one Seals, and also the votes in all its rounds.
 const MaxSealed = 256
 
 func (m *Seals) Code(c *wire.Coder) {
-	c.Fields(&m.Committee, &m.Epoch, wire.List(&m.Rounds), wire.List(&m.Leaves))
+	c.Fields(&m.Committee, &m.Epoch, wire.List(&m.Rounds), wire.List(&m.Batches))
 }
 
 // A Round is the fast Votes of those members that voted for the very same batches.

@@ -28,8 +28,9 @@ func TreeOf(leaves []Hash) Tree {
 func (t Tree) Root() Hash { return t[len(t)-1][0] }
 
 // Path returns the siblings from the i-th leaf up to the root.
-func (t Tree) Path(i int) []Hash {
-	path := make([]Hash, 0, len(t)-1)
+func (t Tree) Path(i int) []Hash { return t.appendPath(make([]Hash, 0, len(t)-1), i) }
+
+func (t Tree) appendPath(path []Hash, i int) []Hash {
 	for _, level := range t {
 		if i^1 < len(level) {
 			path = append(path, level[i^1])

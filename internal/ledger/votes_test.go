@@ -67,6 +67,7 @@ func TestALeaderAddsUpVotes(t *testing.T) {
 	}{
 		{"all n", func(p *poll) { p.vote(truly, 0, 1, 2, 3) }, true, false},
 		{"all but one", func(p *poll) { p.vote(truly, 0, 1, 2) }, false, true},
+		{"all but one, which are to come gathered", func(p *poll) { p.vote(func(m *protocol.Votes) { m.Gathered = true }, 0, 1, 2) }, false, false},
 		{"only f", func(p *poll) { p.vote(truly, 0) }, false, false},
 		{"two epochs", func(p *poll) {
 			p.vote(truly, 0, 1, 2)
@@ -249,7 +250,7 @@ func TestALeaderKeepsNoPaddedLeaf(t *testing.T) {
 func (p *poll) gathered() *protocol.Seals {
 	leaf := p.leaves.Leaves[0]
 	m := &protocol.Seals{Committee: ours.ID(), Epoch: protocol.Hash{1}, Rounds: []protocol.Round{{Roots: []protocol.Hash{p.leaves.Root}}, {Roots: []protocol.Hash{{}, p.leaves.Root}}}}
-	m.Leaves = []protocol.Leaves{{Root: p.leaves.Root, Leaves: []protocol.Leaf{{Payment: leaf.Payment, Execute: true}}, Signature: new(leaf.Acceptance.Signature)}}
+	m.Batches = []protocol.Excerpt{{Size: 1, Lines: []byte{0}, Verdicts: []protocol.Verdict{leaf.Verdict()}, Signature: leaf.Acceptance.Signature}}
 	for member, key := range ours.keys {
 		round := &m.Rounds[member/2]
 		votes := &protocol.Votes{Committee: m.Committee, Fast: true, Epoch: m.Epoch, Member: member, Roots: round.Roots}
@@ -269,9 +270,9 @@ func TestALeaderTakesOnlyWholeAndGenuineSeals(t *testing.T) {
 		"a vote is a stranger's": func(m *protocol.Seals) { m.Rounds[1].Votes[0].Member = 4 },
 		"another epoch":          func(m *protocol.Seals) { m.Epoch[0]++ },
 		"a round with no batch":  func(m *protocol.Seals) { m.Rounds[0].Roots = nil },
-		"a turned leaf":          func(m *protocol.Seals) { m.Leaves[0].Leaves[0].Execute = false },
-		"a false acceptance":     func(m *protocol.Seals) { m.Leaves[0].Signature[0]++ },
-		"no acceptance":          func(m *protocol.Seals) { m.Leaves[0].Signature = nil },
+		"a turned leaf":          func(m *protocol.Seals) { m.Batches[0].Verdicts[0].Execute = false },
+		"a false acceptance":     func(m *protocol.Seals) { m.Batches[0].Signature[0]++ },
+		"a sibling is lacking":   func(m *protocol.Seals) { m.Batches[0].Size = 2 },
 		"too many rounds":        func(m *protocol.Seals) { m.Rounds = append(m.Rounds, make([]protocol.Round, protocol.MaxSealed)...) },
 	} {
 		t.Run(name, func(t *testing.T) {

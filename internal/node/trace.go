@@ -55,8 +55,8 @@ func trace(direction, peer string, message any) {
 			log("vote", id, "fast", m.Fast)
 		}
 	case *protocol.Seals:
-		for _, batch := range m.Leaves {
-			for _, p := range batch.Leaves {
+		for _, batch := range m.Batches {
+			for _, p := range batch.Verdicts {
 				log("seal", p.Payment, "execute", p.Execute)
 			}
 		}

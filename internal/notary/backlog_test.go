@@ -284,7 +284,7 @@ func TestSealsAreLoggedOnceAndTogether(t *testing.T) {
 		for i := range 80 {
 			var submits []*protocol.Submit
 			for range c.size {
-				submits = append(submits, &protocol.Submit{Responses: []protocol.Response{{Terms: m.terms(m.now.Add(time.Minute)), Accept: true}}})
+				submits = append(submits, unsigned(m.terms(m.now.Add(time.Minute))))
 			}
 			for _, name := range m.names {
 				m.send("wallet", name, m.batches(submits, true, i/5%4)[0])

@@ -18,7 +18,7 @@ func TestAnswersThatWaitToBeReadAreABacklog(t *testing.T) {
 	}
 	var unread []*protocol.Submit
 	for i := range 15 {
-		unread = append(unread, &protocol.Submit{Responses: make([]protocol.Response, 100)})
+		unread = append(unread, &protocol.Submit{Lines: make([]protocol.Line, 100)})
 		tell(node.Queued{Message: unread[i], Read: m.now})
 	}
 	read := func(n int) {

@@ -97,7 +97,7 @@ func (c *cast) batches(submits []*protocol.Submit, fast bool, carrier int) (batc
 	for some := range slices.Chunk(submits, protocol.MaxAnswers) {
 		var responses []protocol.Response
 		for _, m := range some {
-			responses = append(responses, m.Responses...)
+			responses = append(responses, m.Responses()...)
 		}
 		m := c.receiver.Submit(responses...)
 		m.Fast, m.Carrier = fast, carrier
@@ -106,8 +106,15 @@ func (c *cast) batches(submits []*protocol.Submit, fast bool, carrier int) (batc
 	return batches
 }
 
-func termsOf(m *protocol.Submit) protocol.Terms  { return m.Responses[0].Terms }
-func idOf(m *protocol.Submit) protocol.PaymentID { return m.Responses[0].Terms.ID() }
+// unsigned returns an acceptance with a false signature.
+func unsigned(terms protocol.Terms) *protocol.Submit {
+	m := &protocol.Submit{Signature: protocol.Signature{63: 0xff}}
+	m.Fill([]protocol.Response{{Terms: terms, Accept: true}})
+	return m
+}
+
+func termsOf(m *protocol.Submit) protocol.Terms  { return m.Terms(0) }
+func idOf(m *protocol.Submit) protocol.PaymentID { return m.Verdicts()[0].Payment }
 func proofOf(m *protocol.Submit) *protocol.Proof { return &protocol.Proof{Signature: m.Signature} }
 
 // newTally returns that of a ledger which holds every payment.

@@ -58,7 +58,7 @@ func (c *cast) vote(member int, epoch, root protocol.Hash) *protocol.Votes {
 func (l *liar) offer(payments []*protocol.Submit, fast bool, to ...string) {
 	for _, m := range l.batches(payments, fast, 0) {
 		for _, name := range to {
-			l.send("X0", name, &protocol.Arrivals{Payments: len(m.Responses), Held: 1 << 20})
+			l.send("X0", name, &protocol.Arrivals{Payments: len(m.Lines), Held: 1 << 20})
 			l.send("crook", name, m)
 		}
 	}
@@ -210,7 +210,7 @@ func TestRumoursLeaveRoomForOtherCallers(t *testing.T) {
 	honest, unpaid := l.makeUp(2000, l.now.Add(time.Minute)), 0
 	l.tell(&protocol.Arrivals{Payments: len(honest)}, l.names...)
 	for _, m := range honest {
-		m.Responses[0].Ledgers = []string{"L"}
+		m.Audiences = []protocol.Audience{{Ledger: "L", Lines: []byte{0}}}
 		for _, name := range l.names {
 			l.send("wallet", name, m)
 		}

@@ -165,7 +165,7 @@ func FuzzHostileMember(f *testing.F) {
 		s.do("payment", []string{"p", "1m"}) // The very payment that the seeds speak of.
 		s.pool = append(s.pool, data)
 		if message, err := wire.DecodeMessage(data); err == nil {
-			if m, ok := message.(*protocol.Submit); ok && slices.ContainsFunc(m.Responses, func(r protocol.Response) bool { return !r.Accept }) {
+			if m, ok := message.(*protocol.Submit); ok && slices.ContainsFunc(m.Responses(), func(r protocol.Response) bool { return !r.Accept }) {
 				t.Skip("a receiver may decline")
 			}
 			if e, ok := message.(*tally.Entry); ok {

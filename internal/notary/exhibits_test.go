@@ -17,7 +17,7 @@ func TestASilentMembersVoteBacksTheOnePageThatHasItsVerdict(t *testing.T) {
 	f.split(f.on[0], 0, 1, 2)
 	f.stall()
 	p, tamper := f.due("p"), f.tamper
-	b, _ := batch.Of(f.submit(p, true))
+	b := batch.Of(f.submit(p, true))
 	carried := tally.Carried{Batches: []batch.Batch{*b}}
 	f.tamper = func(from, to string, m wire.Value) wire.Value {
 		if v, ok := m.(*protocol.Votes); ok && to == "n1" {

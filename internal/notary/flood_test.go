@@ -29,7 +29,7 @@ var floods = map[string]flood{
 		return []wire.Value{c.signed(member, tally.Entry{Observations: forged})}
 	},
 	"padding": func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value {
-		answers, _ := batch.Of(madeUp[0])
+		answers := batch.Of(madeUp[0])
 		answers.Answers = slices.Repeat(answers.Answers[:1], protocol.MaxAnswers)
 		return []wire.Value{c.signed(member, tally.Entry{Carried: tally.Carried{Batches: slices.Repeat([]batch.Batch{*answers}, 44)}})}
 	},
@@ -66,7 +66,7 @@ func (c *cast) signed(member int, e tally.Entry) *tally.Entry {
 func (c *cast) makeUp(payments int, deadline protocol.Instant) (madeUp []*protocol.Submit) {
 	for range payments {
 		m := c.submit(c.terms(deadline), true)
-		m.Responses[0].Ledgers = nil
+		m.Audiences = nil
 		madeUp = append(madeUp, m)
 	}
 	return madeUp

@@ -50,7 +50,7 @@ func TestAnAnswerThatReachesOneMemberIsDecided(t *testing.T) {
 			s := newStory(t, 4)
 			terms, consent := s.early("p", time.Hour)
 			m := s.submit(terms, true)
-			m.Responses[0].Consents = []protocol.Consent{consent}
+			m.Given = []protocol.Given{{Consents: []protocol.Consent{consent}}}
 			doctor(s, m)
 			s.tell(m, "n1")
 			if s.run(500 * time.Millisecond); restart {
@@ -155,8 +155,8 @@ func TestAWaitingAnswerDoesNotKeepItsBatchInMemory(t *testing.T) {
 	grown := growth(func() {
 		for range 150 {
 			batch := m.farBatch(protocol.MaxAnswers)
-			for i := range batch.Responses[1:] {
-				batch.Responses[1+i].Terms.Committee[0]++
+			for i := range batch.Lines[1:] {
+				batch.Lines[1+i].Deadline = 0
 			}
 			m.send("wallet", "n0", batch)
 			m.run(time.Millisecond)

@@ -20,7 +20,7 @@ func BenchmarkBatches(b *testing.B) {
 	const seconds, gap = 6, protocol.LongestBeat
 	for _, load := range []struct{ members, wallets, rate, dead int }{
 		{4, 1, 8000, 0}, {4, 1, 8000, 1}, {4, 1, 40_000, 0}, {4, 1, 40_000, 1},
-		{7, 32, 2800, 0}, {7, 32, 2800, 1}, {7, 32, 8000, 0}, {7, 32, 8000, 1}, {7, 32, 30_000, 0}, {7, 32, 30_000, 1},
+		{7, 32, 2800, 0}, {7, 32, 2800, 1}, {7, 32, 8000, 0}, {7, 32, 8000, 1}, {7, 32, 16_000, 0}, {7, 32, 30_000, 0}, {7, 32, 30_000, 1},
 	} {
 		b.Run(fmt.Sprintf("members=%d/rate=%d/dead=%d", load.members, load.rate, load.dead), func(b *testing.B) {
 			c := newCluster(b, load.members)
@@ -86,7 +86,7 @@ func (c *cluster) signBatches(rounds, size int, gap time.Duration, hops []string
 		batches = append(batches, nil)
 		for some := range slices.Chunk(responses, protocol.MaxAnswers) {
 			m := c.receiver.Submit(some...)
-			m.Fast, m.Carrier = fast, round/8%len(c.names)
+			m.Fast, m.Gather, m.Carrier = fast, fast, round*2/5%len(c.names)
 			batches[round] = append(batches[round], m)
 		}
 	}
@@ -109,8 +109,12 @@ type feeder struct {
 func (f *feeder) Step(_ protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case *protocol.Votes:
-		if from == f.notaries[len(f.notaries)-1] {
+		if !m.Gathered && from == f.notaries[len(f.notaries)-1] {
 			f.voted.Add(int64(len(m.Payments)))
+		}
+	case *protocol.Seals:
+		for i := range m.Batches {
+			f.voted.Add(int64(len(m.Batches[i].Lines)))
 		}
 	case node.Tick:
 		f.wait--

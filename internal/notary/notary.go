@@ -216,7 +216,7 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	case node.Dequeued:
 		n.unread.Remove(m.Message.(*protocol.Submit))
 	case *protocol.Submit:
-		if s := n.seat(m.Committee); s != nil && n.maySubmit(from, len(m.Responses)) {
+		if s := n.seat(m.Committee); s != nil && n.maySubmit(from, len(m.Lines)) {
 			s.submit(from, m)
 		}
 	case *protocol.Votes:

@@ -167,7 +167,7 @@ func (s *story) doTo(i int, verb, first, last string, wait time.Duration) {
 	switch verb {
 	case "accept", "decline", "forge":
 		m := s.submit(terms, verb == "accept")
-		m.Responses[0].Accept = verb != "decline"
+		m.Lines[0].Accept = verb != "decline"
 		s.tell(m, name)
 	case "ask":
 		s.send("ledger", name, ask(terms))

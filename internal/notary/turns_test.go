@@ -87,7 +87,7 @@ func TestForgeriesDoNotHoldBackALapse(t *testing.T) {
 	victim := m.terms(m.now.Add(5 * time.Millisecond))
 	for _, terms := range append(m.lapses(30_000), victim) {
 		for _, name := range m.names {
-			m.send("wallet", name, &protocol.Submit{Committee: terms.Committee, Responses: []protocol.Response{{Terms: terms, Accept: true}}, Signature: protocol.Signature{63: 0xff}})
+			m.send("wallet", name, unsigned(terms))
 		}
 	}
 	m.run(5 * time.Millisecond)
@@ -240,10 +240,10 @@ func TestAnotherCallerCannotKeepAVerdictFromALedger(t *testing.T) {
 	s := newStory(t, 4)
 	honest := s.submit(s.terms(s.now.Add(time.Minute)), true)
 	copied := s.submit(termsOf(honest), true)
-	copied.Responses[0].Ledgers = nil
+	copied.Audiences = nil
 	for i := range 16 {
 		s.addLedger(fmt.Sprint("X", i), 0)
-		copied.Responses[0].Ledgers = append(copied.Responses[0].Ledgers, fmt.Sprint("X", i))
+		copied.Audiences = append(copied.Audiences, protocol.Audience{Ledger: fmt.Sprint("X", i), Lines: []byte{0}})
 	}
 	copied.Fast, honest.Fast = false, false
 	for _, name := range s.names {

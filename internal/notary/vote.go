@@ -93,15 +93,17 @@ func (s *seat) vote() {
 	for round := range slices.Chunk(backed, protocol.MaxRoots) {
 		m := s.fast.Vote(s.clock, s.count.EpochHistory, round)
 		var notices deliver.Notices
+		gathered := true
 		var carriers uint64 // The set of members that wait for the votes, to pass them on.
 		for _, c := range round {
 			if c.Of.Gather {
-				s.relay.Voted(s.clock, c.Of, c.Of.Sheet, c.Of.Carrier)
+				s.relay.Voted(s.clock, c.Of.Sheet, c.Of.Carrier, c.Of.Decided)
 				carriers |= 1 << c.Of.Carrier &^ (1 << s.me)
 			}
 			// While some member's votes are lacking or late, the ledgers must see for themselves whose.
 			if !c.Quiet && (!c.Of.Gather || s.fast.Patience(c.Caller) == 0 || s.fast.Straggling()) {
-				c.Of.Notify(&notices, c.Of.Carrier == s.me, func(string) bool { return true })
+				notices.AddBatch(c.Of.Sheet, c.Of.Carrier == s.me)
+				gathered = gathered && c.Of.Gather
 			}
 			switch carrier := s.fast.Carrier(c.Of.Carrier); {
 			case !c.Quiet && !s.busy():
@@ -111,7 +113,9 @@ func (s *seat) vote() {
 				carriers |= 1 << carrier
 			}
 		}
-		s.ledgers.Announce(&s.out, m, notices)
+		direct := *m
+		direct.Gathered = gathered
+		s.ledgers.Announce(&s.out, &direct, notices)
 		for member, name := range s.names {
 			if carriers&(1<<member) != 0 {
 				s.out.Send(name, m)
@@ -144,7 +148,7 @@ func (s *seat) gatherSeals() {
 	for _, c := range sealed {
 		b, news := c.Of, 0
 		if b.Sheet.Sealed(c.Seal); b.Gather {
-			s.relay.Sealed(b, b.Sheet, b.Carrier)
+			s.relay.Sealed(b.Sheet, b.Carrier)
 		}
 		for i, p := range b.Payments {
 			if !p.Decided() {

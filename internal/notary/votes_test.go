@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/committee/observe"
 	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/internal/notary/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -26,7 +27,7 @@ func (m *model) early(label string, wait time.Duration) (protocol.Terms, protoco
 // showAlone has n0 keep a Submit from the others, put its acceptance into the log, and show it with some consents.
 func (s *story) showAlone(m *protocol.Submit, consents []protocol.Consent) {
 	yes := tally.Observe(new(termsOf(m)), tally.Accepted, proofOf(m))
-	s.pool, m.Responses = append(s.pool, s.forge(0, tally.Entry{Observations: []tally.Observation{yes}})), nil
+	s.pool, m.Lines = append(s.pool, s.forge(0, tally.Entry{Observations: []tally.Observation{yes}})), nil
 	s.run(2 * modelBlock)
 	for _, name := range s.names[1:] {
 		s.send("n0", name, &notary.Shown{Within: notary.Within{Committee: m.Committee}, Answers: []observe.Evidence{{Observation: yes, Consents: consents}}})
@@ -36,27 +37,27 @@ func (s *story) showAlone(m *protocol.Submit, consents []protocol.Consent) {
 func TestNoYesWithoutEveryConsent(t *testing.T) {
 	for name, doctor := range map[string]func(s *story, m *protocol.Submit){
 		"complete": func(*story, *protocol.Submit) {},
-		"missing":  func(_ *story, m *protocol.Submit) { m.Responses[0].Consents = nil },
-		"forged":   func(_ *story, m *protocol.Submit) { m.Responses[0].Consents[0].Proof.Signature[0]++ },
+		"missing":  func(_ *story, m *protocol.Submit) { m.Given = nil },
+		"forged":   func(_ *story, m *protocol.Submit) { m.Given[0].Consents[0].Proof.Signature[0]++ },
 		"another payment's": func(s *story, m *protocol.Submit) {
-			_, m.Responses[0].Consents[0] = s.early("p", time.Second)
+			_, m.Given[0].Consents[0] = s.early("p", time.Second)
 		},
 		"left to a liar's word": func(s *story, m *protocol.Submit) {
 			yes := tally.Observe(new(termsOf(m)), tally.Accepted, proofOf(m))
 			s.pool = append(s.pool, s.forge(0, tally.Entry{Observations: []tally.Observation{yes}}))
-			m.Responses = nil
+			m.Lines = nil
 		},
 		"left out of what a liar shows": func(s *story, m *protocol.Submit) { s.showAlone(m, nil) },
 		"forged in what a liar shows": func(s *story, m *protocol.Submit) {
-			m.Responses[0].Consents[0].Proof.Signature[0]++
-			s.showAlone(m, m.Responses[0].Consents)
+			m.Given[0].Consents[0].Proof.Signature[0]++
+			s.showAlone(m, m.Given[0].Consents)
 		},
-		"shown": func(s *story, m *protocol.Submit) { s.showAlone(m, m.Responses[0].Consents) },
+		"shown": func(s *story, m *protocol.Submit) { s.showAlone(m, m.Given[0].Consents) },
 	} {
 		s := newStory(t, 4)
 		terms, consent := s.early("p", time.Second)
 		m := s.submit(terms, true)
-		m.Responses[0].Consents = []protocol.Consent{consent}
+		m.Given = []protocol.Given{{Consents: []protocol.Consent{consent}}}
 		doctor(s, m)
 		s.tell(m, s.names...)
 		s.tell(ask(terms), s.names...)
@@ -83,13 +84,12 @@ func TestAMemberSignsOnceARound(t *testing.T) {
 	}
 }
 
-// No answer is observed on the strength of another's signature, and a member votes for no batch with one that it has left out.
+// A member votes for no batch with an answer that it has left out.
 func TestABatchWithAStrayAnswerGoesByTheLog(t *testing.T) {
 	for name, stray := range map[string]func(*protocol.Terms){
-		"another receiver":  func(t *protocol.Terms) { t.Receiver = keyOf("victim").Public().Key() },
-		"another committee": func(t *protocol.Terms) { t.Committee[0]++ },
-		"universal":         func(t *protocol.Terms) { t.Mode, t.Committee = protocol.Universal, protocol.CommitteeID{} },
-		"beyond any reach":  func(t *protocol.Terms) { t.Deadline = t.Deadline.Add(24 * time.Hour) },
+		"no deadline":      func(t *protocol.Terms) { t.Deadline = 0 },
+		"no consents":      func(t *protocol.Terms) { t.Consents[0]++ },
+		"beyond any reach": func(t *protocol.Terms) { t.Deadline = t.Deadline.Add(24 * time.Hour) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, 4)
@@ -200,5 +200,27 @@ func TestARepeatDoesNotEndTheWaitForVotes(t *testing.T) {
 	s.tell(batch, s.names...)
 	if s.run(100 * time.Millisecond); *published > 0 {
 		t.Errorf("%d observations went to the log", *published)
+	}
+}
+
+// Callers take turns at being checked, a few answers at a time. That must not cost a row for each.
+func TestTheBatchesOfABusyRoundAreSavedInOneRow(t *testing.T) {
+	m := newModel(t, 4)
+	m.stalled = true
+	m.tell(&protocol.Arrivals{Payments: 1 << 20, Held: 1 << 20}, m.names...)
+	for i := range 12 {
+		batch := m.farBatch(protocol.MaxAnswers)
+		batch.Fast = true
+		for _, name := range m.names {
+			m.send([]string{"wallet", "wallet", "wallet", "ledger"}[i%4], name, batch)
+		}
+	}
+	m.run(100 * time.Millisecond)
+	rows := func(table store.Table) (n int) {
+		m.members[0].disk.Scan([]byte{byte(table)}, func([]byte) { n++ })
+		return n
+	}
+	if single, bundles := rows(store.Observations), rows(store.Bundles); single > 0 || bundles != 1 {
+		t.Errorf("it has saved %d observations by themselves, and %d bundles", single, bundles)
 	}
 }

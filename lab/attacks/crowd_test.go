@@ -89,7 +89,7 @@ var crowdDeadline = time.Now().Add(2 * time.Hour)
 
 // observed is a member's observations of a batch, each with a signature of its own to check.
 func (c *crowd) observed(m *protocol.Submit, forged bool) (list []tally.Observation) {
-	for _, r := range m.Responses {
+	for _, r := range m.Responses() {
 		proof := &protocol.Proof{Signature: m.Signature}
 		if !forged {
 			proof.Signature = c.receiver.Sign(r.Terms.ID().Acceptance())

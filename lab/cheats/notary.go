@@ -106,12 +106,13 @@ func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 // answer reports whether the notary cheats on a batch. One signature covers it all, so the
 // core then hears of none of it, and the vote goes as its first cheat says.
 func (n *crookedNotary) answer(now protocol.Instant, m *protocol.Submit) bool {
-	if len(m.Responses) == 0 {
+	if len(m.Lines) == 0 {
 		return false
 	}
 	var first How
-	p := &poll{Submit: m, tree: protocol.NewTree(m.Verdicts())}
-	for i, r := range m.Responses {
+	p := &poll{Submit: m, verdicts: m.Verdicts()}
+	p.tree = protocol.NewTree(p.verdicts)
+	for i, r := range m.Responses() {
 		var leaders []string
 		for _, id := range r.Ledgers {
 			if leader := n.leaders[id]; leader != "" {

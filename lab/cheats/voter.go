@@ -9,8 +9,9 @@ import (
 // A poll is a receiver's batch that a notary cheats on, as a voter and perhaps as its carrier. It never puts the seal in the log.
 type poll struct {
 	*protocol.Submit
-	tree    protocol.Tree
-	leaders [][]string // Of each response's ledgers.
+	verdicts []protocol.Verdict
+	tree     protocol.Tree
+	leaders  [][]string // Of each response's ledgers.
 }
 
 // vote does with a batch as a cheat says.
@@ -51,9 +52,9 @@ func (n *crookedNotary) tell(p *poll, votes protocol.Votes, peers, leaders []str
 	}
 	for _, leader := range leaders {
 		m := votes
-		for i := range p.Responses {
+		for i := range p.Lines {
 			if slices.Contains(p.leaders[i], leader) {
-				m.Payments = append(m.Payments, p.Responses[i].Terms.ID())
+				m.Payments = append(m.Payments, p.verdicts[i].Payment)
 			}
 		}
 		n.out.Send(leader, &m)
@@ -63,7 +64,7 @@ func (n *crookedNotary) tell(p *poll, votes protocol.Votes, peers, leaders []str
 // carry sends some ledgers a batch's leaves. A lie turns each round, or gives it a false acceptance.
 func (n *crookedNotary) carry(p *poll, leaders []string, lie bool) {
 	m := &protocol.Leaves{Committee: p.Committee, Root: p.tree.Root()}
-	for i, v := range p.Verdicts() {
+	for i, v := range p.verdicts {
 		leaf := protocol.Leaf{Payment: v.Payment, Execute: v.Execute, Path: p.tree.Path(i)}
 		leaf.Acceptance = &protocol.Proof{Path: leaf.Path, Signature: p.Signature}
 		switch {

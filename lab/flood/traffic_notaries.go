@@ -37,8 +37,9 @@ func (a *aim) asks() source {
 func (a *aim) submits() source {
 	return anew(func(n int) wire.Value {
 		if n%4 == 3 {
-			forged := []protocol.Response{{Terms: a.terms(protocol.Atomic, a.end), Accept: true}}
-			return &protocol.Submit{Committee: a.committee, Responses: forged, Signature: a.forgery, Fast: true}
+			forged := &protocol.Submit{Signature: a.forgery, Fast: true}
+			forged.Fill([]protocol.Response{{Terms: a.terms(protocol.Atomic, a.end), Accept: true}})
+			return forged
 		}
 		return a.repeatable(n)
 	})
@@ -96,8 +97,8 @@ func (a *aim) entries() source {
 
 func observations(m *protocol.Submit) (list []tally.Observation) {
 	tree := protocol.NewTree(m.Verdicts())
-	for i := range m.Responses {
-		list = append(list, tally.Observe(&m.Responses[i].Terms, tally.Accepted, &protocol.Proof{Path: tree.Path(i), Signature: m.Signature}))
+	for i := range m.Lines {
+		list = append(list, tally.Observe(new(m.Terms(i)), tally.Accepted, &protocol.Proof{Path: tree.Path(i), Signature: m.Signature}))
 	}
 	return list
 }
@@ -116,7 +117,7 @@ func (a *aim) batches() source {
 		batch := a.repeatable(n / 3)
 		e := &tally.Entry{Committee: a.within().Committee, Member: me, Life: uint64(32 * (a.Event + 1)), Seen: a.height.Load()}
 		if n%3 == 2 {
-			logged, _ := answers.Of(batch)
+			logged := answers.Of(batch)
 			e.Carried.Batches = []answers.Batch{*logged}
 			for _, v := range a.forgedVotes() {
 				e.Carried.Votes = append(e.Carried.Votes, tally.Vote{Member: v.Member, Roots: []protocol.Hash{logged.Tree().Root()}, Signature: v.Signature})

@@ -212,7 +212,7 @@ func arsenal(c *config.Node, round int) []wire.Value {
 		c.Key.Submit(protocol.Response{Terms: mine, Accept: true, Ledgers: []string{"A", "B", "?"}}),
 		&protocol.Submit{Committee: honest.ID()}, &protocol.Leaves{Committee: honest.ID(), Root: verdict.Leaf(), Leaves: verdicts.Leaves},
 		&protocol.Votes{Committee: honest.ID(), Fast: true, Roots: []protocol.Hash{verdict.Leaf()}, Member: round, Payments: []protocol.PaymentID{verdict.Payment}},
-		&protocol.Submit{Committee: honest.ID(), Responses: []protocol.Response{{Terms: terms, Accept: true}}, Fast: true, Carrier: -1}, &protocol.Ask{Payments: []protocol.Terms{lapsed, {}}},
+		&protocol.Submit{Committee: honest.ID(), Receiver: terms.Receiver, Lines: []protocol.Line{{Deadline: terms.Deadline, Details: terms.Details, Accept: true}}, Fast: true, Gather: true, Carrier: -1}, &protocol.Ask{Payments: []protocol.Terms{lapsed, {}}},
 		&protocol.Propose{Terms: terms, In: protocol.Hop{Ledger: "A", Payee: "C", Amount: 102}, Leg: leg},
 		&protocol.Invite{Terms: terms, Details: details}, &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: details}},
 		&protocol.Answer{Tag: uint64(round / 2), Refusal: protocol.Declined}, &protocol.Progress{}, &protocol.Release{},
@@ -232,7 +232,7 @@ func arsenal(c *config.Node, round int) []wire.Value {
 		messages = append(messages, &protocol.Request{Body: command})
 	}
 	if round%20 == 0 { // One that is many times its size in memory, and one that ends the link.
-		messages = append(messages, &protocol.Submit{Responses: []protocol.Response{{Ledgers: make([]string, 1<<18)}}}, nil)
+		messages = append(messages, &protocol.Submit{Lines: make([]protocol.Line, 1), Audiences: make([]protocol.Audience, 1<<18)}, nil)
 	}
 	return messages
 }

@@ -173,7 +173,7 @@ func (a *audit) overhear(from *machine, message wire.Value) {
 func (a *audit) delivered(to *process, from *machine, message wire.Value) {
 	switch m := message.(type) {
 	case *protocol.Submit:
-		for _, r := range m.Responses {
+		for _, r := range m.Responses() {
 			if r.Accept && from.Name != flooder && to.clock() <= r.Terms.Deadline {
 				f := a.facts(r.Terms.ID())
 				f.inTime = append(f.inTime, to.Name)

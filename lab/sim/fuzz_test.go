@@ -149,7 +149,7 @@ func (t *tape) play(tb testing.TB, inputs []input) (deeds map[protocol.Hash]bool
 			case *protocol.Claim:
 				deeds[protocol.Hash(m.Escrow)] = true
 			case *protocol.Submit:
-				for _, r := range m.Responses {
+				for _, r := range m.Responses() {
 					if r.Accept {
 						deeds[protocol.Hash(r.Terms.ID())] = true
 					}

@@ -14,7 +14,7 @@ type poll struct {
 }
 
 func (a *audit) submitted(from *machine, m *protocol.Submit) {
-	if from.Role != config.Wallet || len(m.Responses) == 0 {
+	if from.Role != config.Wallet || len(m.Lines) == 0 {
 		return
 	}
 	verdicts := m.Verdicts()

@@ -52,7 +52,7 @@ func (m *muddle) hear(message wire.Value) {
 			m.fail("an offer that was shown is withdrawn")
 		}
 	case *protocol.Submit:
-		for _, r := range message.Responses {
+		for _, r := range message.Responses() {
 			if checks, ok := r.Terms.ConsentChecks(r.Consents); r.Accept && (m.barred || !ok || !new(protocol.Verified).All(checks)) {
 				m.fail("it accepts a payment that cannot execute")
 			}

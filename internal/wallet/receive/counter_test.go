@@ -117,7 +117,7 @@ func sent[T wire.Value](c *counter) []T { return wallettest.Sent[T](c.Counter) }
 // submitted lists the answers that have been sent to notaries.
 func submitted(c *counter) (answers []protocol.Response) {
 	for _, m := range sent[*protocol.Submit](c) {
-		answers = append(answers, m.Responses...)
+		answers = append(answers, m.Responses()...)
 	}
 	return answers
 }

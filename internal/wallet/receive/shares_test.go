@@ -172,7 +172,7 @@ func TestDustThatIsAnsweredByACallWaitsItsTurn(t *testing.T) {
 			effects := c.Counter.Ready(clock.Add(later))
 			for _, e := range effects.Send {
 				if m, ok := e.Message.(*protocol.Submit); ok {
-					answers = append(answers, m.Responses...)
+					answers = append(answers, m.Responses()...)
 				}
 			}
 			for _, news := range effects.Notify {

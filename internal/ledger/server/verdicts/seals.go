@@ -19,72 +19,64 @@ func (d *Desk) Seals(now protocol.Instant, from *config.Member, m *protocol.Seal
 	for i := range m.Rounds {
 		votes += max(len(m.Rounds[i].Votes), 1)
 	}
-	if !ok || max(votes, len(m.Leaves)) > protocol.MaxSealed {
+	if !ok || max(votes, len(m.Batches)) > protocol.MaxSealed {
 		return
 	}
 	var checks []protocol.Check
-	wanted := slices.DeleteFunc(m.Leaves, func(batch protocol.Leaves) bool { return batch.Signature == nil })
-	ballots := make(map[protocol.Hash][]*ballot.Ballot, len(wanted)) // By root, and then by member.
-	for i := range wanted {
-		if batch := &wanted[i]; d.sift(now, from, m.Committee, batch) {
-			receiver := d.book.Awaiting(batch.Leaves[0].Payment).Terms.Signer()
-			checks = append(checks, protocol.Check{Key: receiver, Hash: protocol.Answers(batch.Root), Signature: *batch.Signature})
-			ballots[batch.Root] = make([]*ballot.Ballot, len(voter.Committee.Members))
+	var batches []sealed
+	ballots := make(map[protocol.Hash][]*ballot.Ballot, len(m.Batches)) // By root, and then by member.
+	for i := range m.Batches {
+		if b := d.sift(now, from, m.Committee, &m.Batches[i]); b.leaves != nil {
+			receiver := d.book.Awaiting(b.leaves[0].Payment).Terms.Signer()
+			checks = append(checks, protocol.Check{Key: receiver, Hash: protocol.Answers(b.root), Signature: m.Batches[i].Signature})
+			batches, ballots[b.root] = append(batches, b), make([]*ballot.Ballot, len(voter.Committee.Members))
 		}
 	}
-	if len(ballots) == 0 {
-		return
-	}
 	ballot.Deal(voter.Committee, m, ballots, &checks)
-	if !d.checker.Verified.All(checks) {
-		d.checker.Forged(now, from.Name, max(len(checks), proofs.SealForgery))
-		return
-	}
-	for _, batch := range wanted {
-		if len(batch.Leaves) > 0 && !d.takeSealed(now, from, voter.Committee, &batch, ballots[batch.Root]) {
+	genuine := d.checker.Verified.All(checks)
+	for _, b := range batches {
+		var seal *protocol.Seal
+		if genuine {
+			seal, _ = ballot.Seal(voter.Committee, b.root, ballots[b.root], &d.checker.Verified)
+		}
+		if seal == nil {
 			d.checker.Forged(now, from.Name, max(len(checks), proofs.SealForgery))
 			return
+		}
+		for _, p := range b.payments {
+			p.rolled = true // Every member has voted, whichever of them have also told us so themselves.
+		}
+		if verdicts := (&protocol.Verdicts{Seal: *seal, Leaves: b.leaves}); d.checker.Acceptances(now, from.Name, verdicts, b.root) == protocol.OK {
+			d.take(from, verdicts)
 		}
 	}
 }
 
-// sift leaves in a batch the verdicts that would settle something, and reports whether there are any.
-func (d *Desk) sift(now protocol.Instant, from *config.Member, committee protocol.CommitteeID, batch *protocol.Leaves) bool {
-	kept := batch.Leaves[:0]
-	for some := range slices.Chunk(batch.Leaves, warm.Group) {
+// A sealed is the verdicts of one batch that would settle something.
+type sealed struct {
+	root     protocol.Hash
+	leaves   []protocol.Leaf
+	payments []*payment // Those of them of which some member has spoken by itself.
+}
+
+// sift finds those. It returns no leaves if there are none, or if the excerpt is malformed.
+func (d *Desk) sift(now protocol.Instant, from *config.Member, committee protocol.CommitteeID, e *protocol.Excerpt) (b sealed) {
+	root, leaves := e.Leaves()
+	kept := leaves[:0]
+	for some := range slices.Chunk(leaves, warm.Group) {
 		d.book.ExpectLeaves(some)
 		for i := range some {
 			if p := d.tally.awaited(some[i].Payment, committee); p == nil {
 				d.asker.NoteStrays(now, from.Name, committee, some[i:i+1])
-			} else if len(some[i].Path) <= protocol.MaxAnswerPath {
-				kept = append(kept, some[i])
+			} else if kept = append(kept, some[i]); p.heard() {
+				b.payments = append(b.payments, p)
 			}
 		}
 	}
-	batch.Leaves = kept
-	return len(kept) > 0
-}
-
-// takeSealed queues a batch's verdicts, and reports false if they have no seal.
-func (d *Desk) takeSealed(now protocol.Instant, from *config.Member, c *protocol.Committee, batch *protocol.Leaves, ballots []*ballot.Ballot) bool {
-	seal, _ := ballot.Seal(c, batch.Root, ballots, &d.checker.Verified)
-	proofs := make([]protocol.Proof, len(batch.Leaves))
-	for i := range batch.Leaves {
-		leaf := &batch.Leaves[i]
-		if seal == nil || !d.checker.Under(leaf, batch.Root) {
-			return false
-		}
-		if leaf.Acceptance = nil; leaf.Execute {
-			proofs[i], leaf.Acceptance = protocol.Proof{Path: leaf.Path, Signature: *batch.Signature}, &proofs[i]
-		}
-		if p := d.tally.awaited(leaf.Payment, seal.Committee); p != nil {
-			p.rolled = true // Every member has voted, whichever of them have also told us so themselves.
-		}
+	if len(kept) > 0 {
+		b.root, b.leaves = root, kept
 	}
-	if m := (&protocol.Verdicts{Seal: *seal, Leaves: batch.Leaves}); d.checker.Acceptances(now, from.Name, m, batch.Root) == protocol.OK {
-		d.take(from, m)
-	}
-	return true
+	return b
 }
 
 // Reminder asks a member for the verdicts that it says we should have had. Each member is believed once of each payment.

@@ -210,7 +210,9 @@ func (t *Tally) Votes(now protocol.Instant, from Voter, m *protocol.Votes) {
 			if m.Fast && p.fast[from.Place].ballot == nil {
 				p.fast[from.Place] = fastVote{b, now}
 			}
-			p.unasked |= 1 << from.Place
+			if !m.Gathered {
+				p.unasked |= 1 << from.Place
+			}
 		}
 	}
 }

@@ -49,24 +49,15 @@ func orZero(h *protocol.Hash) protocol.Hash {
 	return *h
 }
 
-func unlessZero(h *protocol.Hash) *protocol.Hash {
-	if *h == (protocol.Hash{}) {
-		return nil
+// Of returns the open batch of a Submit that has one line or more.
+func Of(m *protocol.Submit) *Batch {
+	b := &Batch{Receiver: m.Receiver, Answers: make([]Answer, len(m.Lines)), Signature: m.Signature}
+	for i := range m.Lines {
+		l := &m.Lines[i]
+		b.Answers[i] = Answer{l.Parties, l.Consents, l.Deadline, l.Details, l.Prompt, l.Accept}
 	}
-	return new(*h)
-}
-
-// Of returns the open batch of a Submit that has one answer or more. If they are not all for its committee and
-// for one receiver, it is not uniform. It then has the right verdicts and proofs, but its encoding would not.
-func Of(m *protocol.Submit) (b *Batch, uniform bool) {
-	b = &Batch{Receiver: m.Responses[0].Terms.Receiver, Answers: make([]Answer, len(m.Responses)), Signature: m.Signature, verdicts: m.Verdicts()}
-	b.tree, uniform = protocol.NewTree(b.verdicts), true
-	for i := range m.Responses {
-		t := &m.Responses[i].Terms
-		b.Answers[i] = Answer{unlessZero(&t.Parties), unlessZero(&t.Consents), t.Deadline, t.Details, t.Prompt, m.Responses[i].Accept}
-		uniform = uniform && t.Mode == protocol.Atomic && t.Committee == m.Committee && t.Receiver == b.Receiver
-	}
-	return b, uniform
+	b.Open(m.Committee)
+	return b
 }
 
 // Open computes the verdicts and the tree of a batch that has been decoded. It must have an answer.
@@ -117,7 +108,7 @@ type Cache struct {
 	lines      int // In the young.
 }
 
-// Add remembers an open batch that is uniform.
+// Add remembers an open batch.
 func (c *Cache) Add(b *Batch) {
 	if c.lines += len(b.Answers) + 4; c.lines > cachedLines {
 		c.Age()

@@ -197,8 +197,8 @@ func (d *Desk) Endorse(s *Sheet, waiting func(Place) (ledgers []string)) {
 	d.broadcast(m)
 	var notices Notices
 	for i := range s.verdicts {
-		if ledgers := waiting(s.At(i)); ledgers != nil {
-			notices.Add(s.At(i), ledgers, d.OnDuty(s.At(i)))
+		for _, ledger := range waiting(s.At(i)) {
+			notices.to(ledger).add(s.At(i), d.OnDuty(s.At(i)))
 		}
 	}
 	votes := &protocol.Votes{Committee: d.id, Height: m.Height, Roots: []protocol.Hash{s.Root()}, Member: d.member.Place, Signature: m.Signature}

@@ -79,16 +79,31 @@ func (l *Ledgers) Replicas() (names []string) {
 	return names
 }
 
-// Known returns the ledgers that exist among those that a Submit names, once each.
-func (l *Ledgers) Known(hints []string) (ledgers []string) {
-	hints = hints[:min(len(hints), MaxLedgers)]
-	ledgers = make([]string, 0, len(hints))
-	for _, id := range hints {
-		if known := l.Network.Ledger(id); known != nil && !slices.Contains(ledgers, id) {
-			ledgers = append(ledgers, known.ID)
+// Known returns the audiences of a Submit, without any ledger that does not exist, or any line that is out of order or has too many.
+func (l *Ledgers) Known(m *protocol.Submit) (audiences []protocol.Audience) {
+	var heeded [protocol.MaxAnswers]uint8
+	size := 0
+	for i := range m.Audiences {
+		size += len(m.Audiences[i].Lines)
+	}
+	lines := make([]byte, 0, min(size, MaxLedgers*len(m.Lines)))
+	audiences = make([]protocol.Audience, 0, min(len(m.Audiences), len(l.Network.Ledgers)))
+	for _, a := range m.Audiences {
+		known := l.Network.Ledger(a.Ledger)
+		if known == nil || len(audiences) == cap(audiences) {
+			continue
+		}
+		lines = lines[len(lines):]
+		for _, line := range a.Lines {
+			if int(line) < len(m.Lines) && heeded[line] < MaxLedgers && (len(lines) == 0 || line > lines[len(lines)-1]) {
+				heeded[line], lines = heeded[line]+1, append(lines, line)
+			}
+		}
+		if len(lines) > 0 {
+			audiences = append(audiences, protocol.Audience{Ledger: known.ID, Lines: slices.Clip(lines)})
 		}
 	}
-	return ledgers
+	return audiences
 }
 
 // recipients is a ledger's leader, or all its replicas if none is known.
@@ -111,33 +126,38 @@ type notice struct {
 	leaves   []protocol.Leaves
 }
 
-// Add has some ledgers told of a verdict, and sent its leaf too if this member carries those. A sheet's verdicts must come together.
-func (ns *Notices) Add(p Place, ledgers []string, carries bool) {
-	var leaf protocol.Leaf
-	if carries && p.Fast() {
-		leaf = p.bareLeaf()
-	} else if carries {
-		leaf = p.leaf()
+// to returns what one ledger is to be told.
+func (ns *Notices) to(ledger string) *notice {
+	i := slices.IndexFunc(*ns, func(n *notice) bool { return n.ledger == ledger })
+	if i < 0 {
+		i, *ns = len(*ns), append(*ns, &notice{ledger: ledger})
 	}
-	for _, ledger := range ledgers {
-		i := slices.IndexFunc(*ns, func(n *notice) bool { return n.ledger == ledger })
-		if i < 0 {
-			i, *ns = len(*ns), append(*ns, &notice{ledger: ledger})
+	return (*ns)[i]
+}
+
+// AddBatch has each of a batch's audiences told of its verdicts, and sent their leaves too if this member carries those.
+func (ns *Notices) AddBatch(s *Sheet, carries bool) {
+	for _, a := range s.audiences {
+		n := ns.to(a.Ledger)
+		for _, line := range a.Lines {
+			n.add(s.At(int(line)), carries)
 		}
-		n := (*ns)[i]
-		n.payments = append(n.payments, p.Verdict().Payment)
-		if !carries {
-			continue
-		}
-		if root := p.sheet.Root(); len(n.leaves) == 0 || n.leaves[len(n.leaves)-1].Root != root {
-			m := protocol.Leaves{Root: root}
-			if p.Fast() {
-				m.Signature = &p.sheet.batch.Signature
-			}
-			n.leaves = append(n.leaves, m)
-		}
-		last := &n.leaves[len(n.leaves)-1]
-		last.Leaves = append(last.Leaves, leaf)
+	}
+}
+
+// add takes one verdict. A sheet's must come together.
+func (n *notice) add(p Place, carries bool) {
+	if n.payments = append(n.payments, p.Verdict().Payment); !carries {
+		return
+	}
+	if root := p.sheet.Root(); len(n.leaves) == 0 || n.leaves[len(n.leaves)-1].Root != root {
+		n.leaves = append(n.leaves, protocol.Leaves{Root: root})
+	}
+	last := &n.leaves[len(n.leaves)-1]
+	if p.Fast() {
+		last.Leaves, last.Signature = append(last.Leaves, p.bareLeaf()), &p.sheet.batch.Signature
+	} else {
+		last.Leaves = append(last.Leaves, p.leaf())
 	}
 }
 

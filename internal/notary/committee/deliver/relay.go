@@ -21,17 +21,9 @@ const (
 	remindWithin = 10 * time.Second
 	// distrustTime is how long a deputy stands in for a carrier. Each time that it ends, a faulty one can delay a turn's payments by a second.
 	distrustTime = 2 * time.Minute
-	// mostLeaves keeps a message well within what a link takes.
-	mostLeaves = 4096
+	// mostLines keeps a message well within what a link takes.
+	mostLines = 4096
 )
-
-// An Errand is a batch whose votes are gathered for its ledgers.
-type Errand interface {
-	// Notify adds the batch's verdicts to those of each ledger that is wanted, with their leaves or without.
-	Notify(ns *Notices, leaves bool, wanted func(ledger string) bool)
-	// Decided reports whether all its payments are.
-	Decided() bool
-}
 
 // A Relay is one seat's work as a carrier and as a deputy.
 type Relay struct {
@@ -41,10 +33,18 @@ type Relay struct {
 	ledgers   *Ledgers
 	out       *node.Outbox
 
-	notices    Notices
-	seals      map[protocol.Hash][]*ballot.Ballot // Of the batches in those, by root.
+	parcels    []*parcel          // In the order that they were begun.
+	open       map[string]*parcel // The latest for each ledger.
 	watched    []watched
 	distrusted map[post]protocol.Instant // Until when.
+}
+
+// A parcel is what one ledger is about to be sent.
+type parcel struct {
+	protocol.Seals
+	ledger  string
+	ballots []*ballot.Ballot // Those in its rounds.
+	lines   int
 }
 
 // A post is one carrier's duty to one ledger.
@@ -55,7 +55,7 @@ type post struct {
 
 // A watched is a batch that its ledgers are to be reminded of.
 type watched struct {
-	Errand
+	settled func() bool // All its payments are decided.
 	sheet   *Sheet
 	carrier int
 	voted   protocol.Instant
@@ -66,7 +66,7 @@ type watched struct {
 func NewRelay(c *protocol.Committee, place int, ledgers *Ledgers, out *node.Outbox) *Relay {
 	return &Relay{
 		committee: c, id: c.ID(), me: place, ledgers: ledgers, out: out,
-		seals: map[protocol.Hash][]*ballot.Ballot{}, distrusted: map[post]protocol.Instant{},
+		open: map[string]*parcel{}, distrusted: map[post]protocol.Instant{},
 	}
 }
 
@@ -76,57 +76,54 @@ func (r *Relay) onDuty(carrier int) bool {
 	return (r.me+n-carrier)%n <= r.committee.F()
 }
 
-// Voted takes a batch that this member has voted for.
-func (r *Relay) Voted(now protocol.Instant, e Errand, s *Sheet, carrier int) {
+// Voted takes a batch that this member has voted for, and what tells whether all its payments are decided.
+func (r *Relay) Voted(now protocol.Instant, s *Sheet, carrier int, settled func() bool) {
 	if r.onDuty(carrier) {
-		r.watched = append(r.watched, watched{Errand: e, sheet: s, carrier: carrier, voted: now})
+		r.watched = append(r.watched, watched{settled: settled, sheet: s, carrier: carrier, voted: now})
 	}
 }
 
 // Sealed takes one whose sheet has every member's vote. Send follows in the same round.
-func (r *Relay) Sealed(e Errand, s *Sheet, carrier int) {
-	if carrier == r.me || r.onDuty(carrier) && len(r.distrusted) > 0 {
-		r.seals[s.Root()] = s.ballots
-		e.Notify(&r.notices, true, func(ledger string) bool { return carrier == r.me || r.distrusted[post{carrier, ledger}] != 0 })
+func (r *Relay) Sealed(s *Sheet, carrier int) {
+	if !r.onDuty(carrier) {
+		return
 	}
+	epoch := s.ballots[0].Votes().Epoch
+	for _, a := range s.audiences {
+		if carrier != r.me && r.distrusted[post{carrier, a.Ledger}] == 0 {
+			continue
+		}
+		p := r.open[a.Ledger]
+		if p == nil || p.Epoch != epoch || p.lines >= mostLines || max(len(p.Batches)+1, len(p.ballots)+len(s.ballots)) > protocol.MaxSealed {
+			p = &parcel{Seals: protocol.Seals{Committee: r.id, Epoch: epoch}, ledger: a.Ledger}
+			r.open[a.Ledger], r.parcels = p, append(r.parcels, p)
+		}
+		p.Batches, p.lines = append(p.Batches, s.tree.Excerpt(s.verdicts, a.Lines, s.batch.Signature)), p.lines+len(a.Lines)
+		for _, b := range s.ballots {
+			p.include(b)
+		}
+	}
+}
+
+func (p *parcel) include(b *ballot.Ballot) {
+	if slices.Contains(p.ballots, b) {
+		return
+	}
+	v := b.Votes()
+	at := slices.IndexFunc(p.Rounds, func(round protocol.Round) bool { return slices.Equal(round.Roots, v.Roots) })
+	if at < 0 {
+		at, p.Rounds = len(p.Rounds), append(p.Rounds, protocol.Round{Roots: v.Roots})
+	}
+	p.ballots, p.Rounds[at].Votes = append(p.ballots, b), append(p.Rounds[at].Votes, protocol.Vote{Member: v.Member, Signature: v.Signature})
 }
 
 // Send gives each ledger its seals.
 func (r *Relay) Send() {
-	for _, n := range r.notices {
-		for rest := n.leaves; len(rest) > 0; {
-			m := r.pack(rest)
-			rest = rest[len(m.Leaves):]
-			r.ledgers.send(r.out, n.ledger, m)
-		}
+	for _, p := range r.parcels {
+		r.ledgers.send(r.out, p.ledger, &p.Seals)
 	}
-	r.notices = nil
-	clear(r.seals)
-}
-
-// pack makes a message of the first of some batches, and of as many more as fit.
-func (r *Relay) pack(batches []protocol.Leaves) *protocol.Seals {
-	epoch := func(i int) protocol.Hash { return r.seals[batches[i].Root][0].Votes().Epoch }
-	m, leaves := &protocol.Seals{Committee: r.id, Epoch: epoch(0)}, 0
-	var included []*ballot.Ballot
-	for i := range min(len(batches), protocol.MaxSealed) {
-		if leaves >= mostLeaves || len(included)+len(r.committee.Members) > protocol.MaxSealed || epoch(i) != m.Epoch {
-			break
-		}
-		m.Leaves, leaves = batches[:i+1], leaves+len(batches[i].Leaves)
-		for _, b := range r.seals[batches[i].Root] {
-			if slices.Contains(included, b) {
-				continue
-			}
-			v := b.Votes()
-			at := slices.IndexFunc(m.Rounds, func(round protocol.Round) bool { return slices.Equal(round.Roots, v.Roots) })
-			if at < 0 {
-				at, m.Rounds = len(m.Rounds), append(m.Rounds, protocol.Round{Roots: v.Roots})
-			}
-			included, m.Rounds[at].Votes = append(included, b), append(m.Rounds[at].Votes, protocol.Vote{Member: v.Member, Signature: v.Signature})
-		}
-	}
-	return m
+	r.parcels = nil
+	clear(r.open)
 }
 
 // Missed takes a replica's answer to a reminder.
@@ -146,9 +143,9 @@ func (r *Relay) Remind(now protocol.Instant) {
 		switch {
 		case w.carrier == r.me && w.sheet.ballots != nil, now.Sub(w.voted) > remindWithin:
 		case due && w.decided:
-			w.Notify(&byCarrier[w.carrier], false, func(string) bool { return true })
+			byCarrier[w.carrier].AddBatch(w.sheet, false)
 		default:
-			w.decided = w.decided || w.Decided()
+			w.decided = w.decided || w.settled()
 			kept = append(kept, w)
 		}
 	}
@@ -156,7 +153,7 @@ func (r *Relay) Remind(now protocol.Instant) {
 	r.watched = kept
 	for carrier, notices := range byCarrier {
 		for _, n := range notices {
-			for some := range slices.Chunk(n.payments, mostLeaves) {
+			for some := range slices.Chunk(n.payments, mostLines) {
 				for _, to := range r.ledgers.recipients(n.ledger) {
 					r.out.SendLazily(to, &protocol.Reminder{Committee: r.id, Carrier: carrier, Payments: some})
 				}

@@ -9,11 +9,12 @@ import (
 
 // A Sheet is the verdicts under one root: a page of the archive, or a receiver's batch.
 type Sheet struct {
-	verdicts []protocol.Verdict
-	batch    *batch.Batch
-	tree     protocol.Tree  // A page has none until one is needed.
-	seal     *protocol.Seal // Nil until there are enough votes, and it is needed.
-	ballots  []*ballot.Ballot
+	verdicts  []protocol.Verdict
+	batch     *batch.Batch
+	audiences []protocol.Audience // Of that.
+	tree      protocol.Tree       // A page has none until one is needed.
+	seal      *protocol.Seal      // Nil until there are enough votes, and it is needed.
+	ballots   []*ballot.Ballot
 
 	orders []order
 	wanted map[order]bool
@@ -33,7 +34,9 @@ type order struct {
 }
 
 // Batch returns the sheet of a Submit's answers.
-func Batch(b *batch.Batch) *Sheet { return &Sheet{verdicts: b.Verdicts(), batch: b, tree: b.Tree()} }
+func Batch(b *batch.Batch, audiences []protocol.Audience) *Sheet {
+	return &Sheet{verdicts: b.Verdicts(), batch: b, audiences: audiences, tree: b.Tree()}
+}
 
 func (s *Sheet) grown() protocol.Tree {
 	if s.tree == nil {

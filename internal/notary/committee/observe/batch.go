@@ -21,10 +21,13 @@ type Batch struct {
 	Gather      bool // Its carrier sends them to the ledgers together.
 	Carrier     int
 	Submissions []Submission
-	Payments    []*Payment // By line, once all are checked. One that found no room, or was long decided, is nil.
-	fast        bool       // The member may yet vote for it.
+	Payments    []*Payment           // By line, once all are checked. One that found no room, or was long decided, is nil.
+	audiences   *[]protocol.Audience // For payments to share.
+	fast        bool                 // The member may yet vote for it.
+	portion     *portion             // Its part of the inquiry under way, if any.
 	unchecked   int
 	signed      protocol.Check   // The receiver's signature.
+	berth       *berth           // That of its latest new payment.
 	sources     []Source         // Its caller alone, for payments to share.
 	at          protocol.Instant // When it reached the notary.
 	queued      protocol.Instant // When it was put in line.
@@ -37,18 +40,7 @@ func (b *Batch) Votable() bool {
 	return b.fast && !slices.ContainsFunc(b.Payments, unobserved) && slices.ContainsFunc(b.Payments, undecided)
 }
 
-// Notify implements deliver.Errand.
-func (b *Batch) Notify(ns *deliver.Notices, leaves bool, wanted func(ledger string) bool) {
-	var ledgers []string
-	for i := range b.Submissions {
-		ledgers = slices.DeleteFunc(append(ledgers[:0], b.Submissions[i].Ledgers...), func(l string) bool { return !wanted(l) })
-		if len(ledgers) > 0 {
-			ns.Add(b.Sheet.At(i), ledgers, leaves)
-		}
-	}
-}
-
-// Decided implements deliver.Errand.
+// Decided reports whether all its payments are.
 func (b *Batch) Decided() bool {
 	return !slices.ContainsFunc(b.Payments, func(p *Payment) bool { return !p.verdict.Known() })
 }
@@ -61,7 +53,7 @@ func (o *Observer) Promise(b *Batch) {
 			continue
 		}
 		p.signed = true
-		o.emit(Event{Kind: Promised, Payment: p, By: Source{b.From, Answers}})
+		o.emit(Event{Kind: Promised, Payment: p, By: b.sources[0]})
 		if p.stored && !p.overruled {
 			rows = append(rows, o.rewrite(p))
 		}
@@ -74,7 +66,7 @@ func (o *Observer) Promise(b *Batch) {
 // Backs reports whether the member stands by every line of a batch for good.
 func (o *Observer) Backs(b *Batch) bool {
 	for i, p := range b.Payments {
-		if p.forgotten || !o.mayVote(p.observation.Deadline) || !o.standsBy(p, b.Sheet.At(i).Verdict().Execute) {
+		if p.forgotten || !o.mayVote(p.deadline) || !o.standsBy(p, b.Sheet.At(i).Verdict().Execute) {
 			return false
 		}
 	}
@@ -85,14 +77,14 @@ func (o *Observer) Backs(b *Batch) bool {
 // The log outranks the disk, which may have forgotten an earlier life.
 func (o *Observer) standsBy(p *Payment, execute bool) bool {
 	// A winding up takes a disk without the receiver's refusal to mean that the member never voted for it.
-	recorded := execute || p.observation.Finding == tally.Declined && (p.stored || p.stage == Filed)
+	recorded := execute || p.finding == tally.Declined && (p.stored || p.stage == Filed)
 	if p.stage == Filed {
 		// A page with no seal may be on a branch that loses, and the member's observation count on the one that wins.
-		agreed := p.stood && recorded && (p.observation.Finding == tally.Accepted) == execute
+		agreed := p.stood && recorded && (p.finding == tally.Accepted) == execute
 		return p.verdict.Known() && p.verdict.Verdict().Execute == execute && (agreed || o.member.Desk.Certified(p.verdict))
 	}
 	if t, me := o.member.Count.Tally(p.id), uint64(1)<<o.member.Place; t != nil && (t.Yes|t.No)&me != 0 {
 		return recorded && (t.Yes&me != 0) == execute
 	}
-	return recorded && p.stage == Saved && (p.observation.Finding == tally.Accepted) == execute
+	return recorded && p.stage == Saved && (p.finding == tally.Accepted) == execute
 }

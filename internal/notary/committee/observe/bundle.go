@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary/committee/batch"
-	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -59,7 +58,7 @@ func (o *Observer) tie(now protocol.Instant, payments []*Payment) (changes []sto
 				p.bundle = row
 			} else {
 				p.detach()
-				changes = append(changes, o.row(store.Observations, p, wire.Encode((*observationRow)(p))))
+				changes = append(changes, o.row(store.Observations, p, p.encode()))
 			}
 		}
 	}
@@ -88,7 +87,7 @@ func nextBundled(payments []*Payment) bundled {
 			b.Signed.Add(int(p.line))
 		}
 		if from.Answers[p.line].Consents != nil {
-			b.Consents = append(b.Consents, consents{p.consents})
+			b.Consents = append(b.Consents, consents{p.consents()})
 		}
 	}
 	return b
@@ -101,19 +100,19 @@ func (o *Observer) untie(row *bundle) {
 		from, i := &b.Part.Batch, 0
 		from.Open(o.member.Committee)
 		for line := range b.Part.Lines.Each() {
-			saved := &Payment{id: from.Verdicts()[line].Payment, observation: tally.Line(from, line), signed: b.Signed.Has(line)}
+			saved := &Payment{id: from.Verdicts()[line].Payment, deadline: from.Answers[line].Deadline, batch: from, line: uint8(line), signed: b.Signed.Has(line)}
 			if from.Answers[line].Consents != nil {
-				saved.consents, b.Consents = b.Consents[0].Given, b.Consents[1:]
+				saved.own().consents, b.Consents = b.Consents[0].Given, b.Consents[1:]
 			}
 			if b.payments == nil || b.payments[i].bundle == row {
-				saved.observation.Proof = from.Proof(line)
-				changes = append(changes, o.row(store.Observations, saved, wire.Encode((*observationRow)(saved))))
+				changes = append(changes, o.row(store.Observations, saved, saved.encode()))
 			}
 			i++
 		}
 		for _, p := range b.payments {
-			p.bundle = nil
-			p.detach()
+			if p.bundle = nil; p.stage != Filed {
+				p.detach()
+			}
 		}
 	}
 	o.member.Disk.Write(append(changes, o.drop(row))...)
@@ -149,5 +148,5 @@ func (o *Observer) rewrite(p *Payment) store.Change {
 	if p.bundle != nil {
 		o.untie(p.bundle)
 	}
-	return o.row(store.Observations, p, wire.Encode((*observationRow)(p)))
+	return o.row(store.Observations, p, p.encode())
 }

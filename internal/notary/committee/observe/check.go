@@ -1,10 +1,12 @@
 package observe
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/internal/notary/committee/batch"
 	"example.com/relay/internal/notary/committee/deliver"
 	"example.com/relay/internal/notary/committee/tally"
@@ -19,6 +21,8 @@ const (
 	fewChecks = 48
 	// MaxChecks bounds one job, since whoever comes next waits for it. It is some 50 ms of one thread.
 	MaxChecks = 2048
+	// answersPerCheck take as long to act on as a signature does to check.
+	answersPerCheck = 16
 	// turnAnswers is the most of a batch that are checked in one turn.
 	turnAnswers = 32
 	// maxUnchecked bounds the checks that wait for one caller.
@@ -32,8 +36,8 @@ const (
 // checking is the part of an observer that checks submissions.
 type checking struct {
 	unchecked flow.Queue[checkable] // By caller.
-	// timely holds the answers that came by their deadlines and are not yet checked: a list, with one from each caller.
-	timely  map[protocol.PaymentID]*Submission
+	// timely holds the answers that came by their deadlines and are not yet checked: a list for each prefix of an ID, with one of a payment from each caller.
+	timely  map[uint64]*Submission
 	pressed bool     // A deadline waits for a check, which does not wait for the next round.
 	behind  bool     // Its last round left some for want of room in the job, or found one under way.
 	beside  *inquiry // Being checked by a job.
@@ -41,35 +45,70 @@ type checking struct {
 
 // A Submission is one answer in a Submit.
 type Submission struct {
-	Ledgers  []string // Those that are to hear of the verdict.
 	batch    *Batch
-	line     int
-	loose    *tally.Observation // Nil unless its batch is not kept.
-	id       protocol.PaymentID
-	checks   []protocol.Check // Of the consents that an acceptance needs.
-	consents []protocol.Consent
+	extra    *extra           // Nil unless it has consents, or its batch is not kept.
 	payment  *Payment         // Once it is found genuine.
 	next     *Submission      // In its list of timely ones.
 	absent   protocol.Instant // When the archive was last found not to have the payment, on the clock.
 	promoted int32            // How many of its payment's sources it also queues under.
-	taken    bool             // For checking.
-	setAside bool             // It has been put in its caller's bulk lane.
-	credited bool             // Its wallet paid for it with its ledger's word.
+	line     uint8
+	taken    bool // For checking.
+	setAside bool // It has been put in its caller's bulk lane.
+	credited bool // Its wallet paid for it with its ledger's word.
+}
+
+type extra struct {
+	checks   []protocol.Check // Of the consents that an acceptance needs.
+	consents []protocol.Consent
+
+	// The rest stands in for its batch.
+	id      protocol.PaymentID
+	loose   tally.Observation
+	ledgers []string
+}
+
+func (sub *Submission) id() protocol.PaymentID {
+	if b := sub.batch.Answers; b != nil {
+		return b.Verdicts()[sub.line].Payment
+	}
+	return sub.extra.id
 }
 
 func (sub *Submission) deadline() protocol.Instant {
-	if sub.loose != nil {
-		return sub.loose.Deadline
+	if b := sub.batch.Answers; b != nil {
+		return b.Answers[sub.line].Deadline
 	}
-	return sub.batch.Answers.Answers[sub.line].Deadline
+	return sub.extra.loose.Deadline
 }
 
 // answer has no proof, unless it is loose.
 func (sub *Submission) answer() tally.Observation {
-	if sub.loose != nil {
-		return *sub.loose
+	if b := sub.batch.Answers; b != nil {
+		return tally.Line(b, int(sub.line))
 	}
-	return tally.Line(sub.batch.Answers, sub.line)
+	return sub.extra.loose
+}
+
+// ledgers are those that are to hear of the verdict.
+func (sub *Submission) ledgers() []string {
+	if sub.batch.Answers != nil {
+		return ledgersOf(*sub.batch.audiences, int(sub.line))
+	}
+	return sub.extra.ledgers
+}
+
+func (sub *Submission) checks() []protocol.Check {
+	if sub.extra == nil {
+		return nil
+	}
+	return sub.extra.checks
+}
+
+func (sub *Submission) consents() []protocol.Consent {
+	if sub.extra == nil {
+		return nil
+	}
+	return sub.extra.consents
 }
 
 // A checkable is the place of some of a batch's submissions in one queue.
@@ -83,57 +122,86 @@ type checkable struct {
 
 func (c checkable) submissions() []Submission { return c.batch.Submissions[c.from:c.to] }
 
-// An inquiry is some submissions that are checked together.
+// An inquiry is some submissions that are checked together. Their callers have taken turns, but they
+// are acted on batch by batch, so that a batch's observations are saved together.
 type inquiry struct {
+	portions []*portion
+	weight   int // In answers.
+	doubts   protocol.Doubts
+	valid    []bool // Nil until the job is done.
+}
+
+// A portion is the submissions of one batch in an inquiry.
+type portion struct {
+	of          *inquiry
+	batch       *Batch
 	submissions []*Submission
-	checks      []protocol.Check // Each one's, after the receiver's signature wherever the batch changes.
-	weight      int              // As if each had the receiver's signature to itself.
-	doubts      protocol.Doubts
-	valid       []bool // Nil until the job is done.
 }
 
 func (q *inquiry) add(sub *Submission) {
-	if len(q.submissions) == 0 || q.submissions[len(q.submissions)-1].batch != sub.batch {
-		q.checks = append(q.checks, sub.batch.signed)
+	b := sub.batch
+	if b.portion == nil || b.portion.of != q {
+		b.portion = &portion{q, b, make([]*Submission, 0, min(b.unchecked, 4*turnAnswers))}
+		q.portions, q.weight = append(q.portions, b.portion), q.weight+answersPerCheck
 	}
 	sub.taken = true
-	q.submissions, q.checks, q.weight = append(q.submissions, sub), append(q.checks, sub.checks...), q.weight+1+len(sub.checks)
+	b.portion.submissions, q.weight = append(b.portion.submissions, sub), q.weight+1+answersPerCheck*len(sub.checks())
+}
+
+func (q *inquiry) full() bool { return q.weight >= MaxChecks*answersPerCheck }
+
+// checks lists each batch's signature, and after it those of its submissions.
+func (q *inquiry) checks() (checks []protocol.Check) {
+	for _, p := range q.portions {
+		checks = append(checks, p.batch.signed)
+		for _, sub := range p.submissions {
+			checks = append(checks, sub.checks()...)
+		}
+	}
+	return checks
 }
 
 // Submit puts a Submit's answers in line. If any is left out, the member cannot vote for the batch.
 // Nor can it unless the caller has been admitted to the fast path.
 func (o *Observer) Submit(now Time, from string, m *protocol.Submit, fast bool) {
 	b := &Batch{
-		From: from, Carrier: m.Carrier, Quiet: !m.Fast, Gather: m.Fast && m.Gather, Submissions: make([]Submission, 0, len(m.Responses)),
+		From: from, Carrier: m.Carrier, Quiet: !m.Fast, Gather: m.Fast && m.Gather, Submissions: make([]Submission, 0, len(m.Lines)),
 		sources: []Source{{from, Answers}}, at: o.member.Unread.arrival(m, now.Wall), queued: now.Wall,
 	}
-	answers, uniform := batch.Of(m)
-	o.member.Rounds.submitted(now.Steady, len(m.Responses))
-	b.Answers, b.signed = answers, answers.Check() // Only the root that the member has computed itself is ever checked, or voted for.
-	if uniform {
-		o.member.Batches.Add(answers)
-	}
-	roomy, waiting := o.hasRoom(b.sources[0]), o.unchecked.Cost(from)
-	for i := 0; i < len(m.Responses) && waiting < maxUnchecked; i++ {
+	o.member.Rounds.submitted(now.Steady, len(m.Lines))
+	b.Answers, b.audiences = batch.Of(m), new(o.member.Ledgers.Known(m))
+	b.signed = b.Answers.Check() // Only the root that the member has computed itself is ever checked, or voted for.
+	roomy, waiting, given, unsound := o.hasRoom(b.sources[0]), o.unchecked.Cost(from), m.Given, false
+	for i := 0; i < len(m.Lines) && waiting < maxUnchecked; i++ {
+		o.payments.expect(warm.Next(b.Answers.Verdicts(), i), false)
+		var consents []protocol.Consent
+		if len(given) > 0 && given[0].Line == i {
+			consents, given = given[0].Consents, given[1:]
+		}
 		n := len(b.Submissions)
-		b.Submissions = append(b.Submissions, Submission{batch: b, line: i, id: b.Answers.Verdicts()[i].Payment})
-		if sub := &b.Submissions[n]; o.read(now, sub, &m.Responses[i]) && o.admit(now, sub, roomy) {
-			waiting += 1 + len(sub.checks)
+		b.Submissions = append(b.Submissions, Submission{batch: b, line: uint8(i)})
+		sub := &b.Submissions[n]
+		sound := o.read(now, sub, m, consents)
+		if unsound = unsound || !sound; sound && o.admit(now, sub, roomy) {
+			waiting += 1 + len(sub.checks())
 		} else {
 			*sub, b.Submissions = Submission{}, b.Submissions[:n]
 		}
 	}
+	if !unsound { // Or no honest member will log it whole.
+		o.member.Batches.Add(b.Answers)
+	}
 	b.unchecked = len(b.Submissions)
-	if !uniform || 4*b.unchecked < len(m.Responses) {
+	if 4*b.unchecked < len(m.Lines) {
 		o.loosen(b)
 	}
-	if b.fast = fast && b.unchecked == len(m.Responses); b.fast {
-		b.Sheet = deliver.Batch(b.Answers)
+	if b.fast = fast && b.unchecked == len(m.Lines); b.fast {
+		b.Sheet = deliver.Batch(b.Answers, *b.audiences)
 	}
 	for first := 0; first < b.unchecked; first += turnAnswers {
 		c := checkable{batch: b, from: first, to: min(first+turnAnswers, b.unchecked)}
 		for i := c.from; i < c.to; i++ {
-			c.cost += 1 + len(b.Submissions[i].checks)
+			c.cost += 1 + len(b.Submissions[i].checks())
 		}
 		o.unchecked.Push(c, c.cost, from, Answers)
 	}
@@ -144,58 +212,77 @@ func (o *Observer) loosen(b *Batch) {
 	for i := range b.Submissions {
 		sub := &b.Submissions[i]
 		o.dismiss(sub)
-		sub.loose = new(sub.answer())
-		sub.loose.Proof = b.Answers.Proof(sub.line)
+		sub.extra = &extra{sub.checks(), sub.consents(), sub.id(), sub.answer(), sub.ledgers()}
+		sub.extra.loose.Proof = b.Answers.Proof(int(sub.line))
 	}
-	b.Answers, b.Submissions = nil, slices.Clone(b.Submissions)
+	b.Answers, b.audiences, b.Submissions = nil, nil, slices.Clone(b.Submissions)
 	for i := range b.Submissions {
 		o.enlist(&b.Submissions[i])
 	}
 }
 
-// read fills in a submission. It reports false for an answer that is not for this committee, or that no signatures could make good.
-func (o *Observer) read(now Time, sub *Submission, r *protocol.Response) (ok bool) {
-	if t := &r.Terms; !t.Valid() || t.Committee != o.member.Committee || t.Receiver != sub.batch.Answers.Receiver || t.Deadline.Sub(now.Wall) > o.member.Reach {
+// read fills in a submission. It reports false for an answer that no payment could have, or that no signatures could make good.
+func (o *Observer) read(now Time, sub *Submission, m *protocol.Submit, consents []protocol.Consent) bool {
+	terms := m.Terms(int(sub.line))
+	if !terms.Valid() || terms.Deadline.Sub(now.Wall) > o.member.Reach {
 		return false
 	}
-	sub.Ledgers, ok = o.member.Ledgers.Known(r.Ledgers), true
-	if r.Accept {
-		// A connector may have locked its money with nothing in hand. Its consent is all that protects it.
-		sub.consents = r.Consents
-		sub.checks, ok = r.Terms.ConsentChecks(r.Consents)
+	if !m.Lines[sub.line].Accept {
+		return true
+	}
+	// A connector may have locked its money with nothing in hand. Its consent is all that protects it.
+	checks, ok := terms.ConsentChecks(consents)
+	if len(checks) > 0 {
+		sub.extra = &extra{checks: checks, consents: consents}
 	}
 	return ok
 }
 
 // admit reports whether an answer may wait in line. It may not if its caller has one there already, or no room for its payment.
 func (o *Observer) admit(now Time, sub *Submission, roomy bool) bool {
-	for other := o.timely[sub.id]; other != nil; other = other.next {
+	for other := range o.timelyFor(sub.id()) {
 		if other.batch.From == sub.batch.From {
 			return false
 		}
 	}
 	// A repeat for a payment that is long decided needs no check, and must not use up its wallet's credit.
-	if o.payments[sub.id] == nil && (!roomy || o.answerFromArchive(now, sub)) {
+	if o.payments.get(sub.id()) == nil && (!roomy || o.answerFromArchive(now, sub)) {
 		return false
 	}
 	o.enlist(sub)
 	return true
 }
 
+// timelyFor yields a payment's answers that came by its deadline, and are not yet checked.
+func (o *Observer) timelyFor(id protocol.PaymentID) iter.Seq[*Submission] {
+	return func(yield func(*Submission) bool) {
+		for sub := o.timely[prefix(&id)]; sub != nil && (sub.id() != id || yield(sub)); sub = sub.next {
+		}
+	}
+}
+
+func (o *Observer) anyTimely(id protocol.PaymentID) bool {
+	for range o.timelyFor(id) {
+		return true
+	}
+	return false
+}
+
 // enlist notes an answer that came by its deadline.
 func (o *Observer) enlist(sub *Submission) {
-	if sub.batch.at <= sub.deadline() {
-		o.timely[sub.id], sub.next = sub, o.timely[sub.id]
+	if id := sub.id(); sub.batch.at <= sub.deadline() {
+		o.timely[prefix(&id)], sub.next = sub, o.timely[prefix(&id)]
 	}
 }
 
 // dismiss takes an answer out of its list of timely ones, if it is there.
 func (o *Observer) dismiss(sub *Submission) {
-	switch first := o.timely[sub.id]; {
+	id := sub.id()
+	switch first := o.timely[prefix(&id)]; {
 	case first == sub && sub.next == nil:
-		delete(o.timely, sub.id)
+		delete(o.timely, prefix(&id))
 	case first == sub:
-		o.timely[sub.id] = sub.next
+		o.timely[prefix(&id)] = sub.next
 	default:
 		for other := first; other != nil; other = other.next {
 			if other.next == sub {
@@ -215,12 +302,12 @@ func (o *Observer) answerFromArchive(now Time, sub *Submission) bool {
 	if sub.absent > o.restored && now.Steady.Sub(sub.absent) < linger {
 		return false
 	}
-	verdict, decided := o.member.Desk.LookUp(now.Steady, sub.batch.From, sub.id, sub.deadline())
+	verdict, decided := o.member.Desk.LookUp(now.Steady, sub.batch.From, sub.id(), sub.deadline())
 	if !decided {
 		sub.absent = now.Steady
 		return false
 	}
-	o.pushAgain(now, sub, verdict, sub.Ledgers)
+	o.pushAgain(now, sub, verdict, sub.ledgers())
 	return true
 }
 
@@ -230,7 +317,7 @@ func (o *Observer) take(now Time, q *inquiry, c checkable) bool {
 	for i := range c.submissions() {
 		switch sub := &c.submissions()[i]; {
 		case sub.taken:
-		case q.weight < MaxChecks && (c.pressing || o.pay(purse, sub)):
+		case !q.full() && (c.pressing || o.pay(purse, sub)):
 			q.add(sub)
 		default:
 			return false
@@ -243,13 +330,13 @@ func (o *Observer) pay(from purse, sub *Submission) (paid bool) {
 	if from.blocked {
 		return false // Even for a payment that is known, which any question makes it.
 	}
-	p := o.payments[sub.id]
+	p := o.payments.get(sub.id())
 	if p != nil && p.submitted {
 		return true
 	}
 	paid, sub.credited = from.spend()
 	// A payment that is known already uses up its credit, but does not wait for any.
-	return paid || p != nil || o.member.Archive.Find(sub.id, sub.deadline()) != 0
+	return paid || p != nil || o.member.Archive.Find(sub.id(), sub.deadline()) != 0
 }
 
 // stale reports whether an answer should make way for its caller's newer ones. A wallet's credit keeps its real
@@ -260,17 +347,19 @@ func (o *Observer) stale(now Time, c checkable) bool {
 
 // Unheard counts the signatures of an entry's loose observations that would be checked on its author's word alone.
 func (o *Observer) Unheard(e *tally.Entry) (signatures int) {
-	coming := func(sub *Submission) bool {
-		for sub != nil && !sub.taken && !o.member.Credit.Granted(sub.batch.From) {
-			sub = sub.next
+	coming := func(id protocol.PaymentID) bool {
+		for sub := range o.timelyFor(id) {
+			if sub.taken || o.member.Credit.Granted(sub.batch.From) {
+				return true
+			}
 		}
-		return sub != nil
+		return false
 	}
 	for _, seen := range e.Observations {
 		if seen.Finding == tally.Lapsed {
 			continue
 		}
-		if id := seen.Payment(o.member.Committee); o.payments[id] == nil && !coming(o.timely[id]) {
+		if id := seen.Payment(o.member.Committee); o.payments.get(id) == nil && !coming(id) {
 			signatures++
 		}
 	}
@@ -280,10 +369,10 @@ func (o *Observer) Unheard(e *tally.Entry) (signatures int) {
 // mayBeTimely reports whether a payment past its deadline must wait for a signature to be checked. That is then
 // done in the turn of whoever wants the verdict, or a forger could put its forgery behind thousands more.
 func (o *Observer) mayBeTimely(now Time, p *Payment) bool {
-	for sub := o.timely[p.id]; sub != nil; sub = sub.next {
-		at, _ := slices.BinarySearchFunc(sub.batch.Submissions, sub.line, func(other Submission, line int) int { return other.line - line })
+	for sub := range o.timelyFor(p.id) {
+		at, _ := slices.BinarySearchFunc(sub.batch.Submissions, sub.line, func(other Submission, line uint8) int { return int(other.line) - int(line) })
 		for _, by := range p.sources[sub.promoted:] {
-			o.unchecked.Push(checkable{batch: sub.batch, from: at, to: at + 1, pressing: true}, 1+len(sub.checks), by.Name, Questions)
+			o.unchecked.Push(checkable{batch: sub.batch, from: at, to: at + 1, pressing: true}, 1+len(sub.checks()), by.Name, Questions)
 			o.pressed, sub.batch.fast = true, false
 			o.wakeAt(now, now.Steady)
 		}
@@ -293,7 +382,7 @@ func (o *Observer) mayBeTimely(now Time, p *Payment) bool {
 		o.deadlines.Add(now.Wall.Add(lookAgain), p)
 		return true
 	}
-	return o.timely[p.id] != nil
+	return o.anyTimely(p.id)
 }
 
 // Check acts on the answers that have been checked, and only then on deadlines, since answers were stamped when they arrived.
@@ -305,7 +394,7 @@ func (o *Observer) Check(now Time) (batches []*Batch, job []protocol.Check) {
 		b.Payments = make([]*Payment, len(b.Submissions))
 		for i := range b.Submissions {
 			if b.Payments[i] = b.Submissions[i].payment; b.Payments[i] == nil || b.Payments[i].forgotten {
-				b.Payments[i] = o.payments[b.Submissions[i].id]
+				b.Payments[i] = o.payments.get(b.Submissions[i].id())
 			}
 		}
 	}
@@ -340,7 +429,7 @@ func (o *Observer) checkSubmissions(now Time) (batches []*Batch, job []protocol.
 		o.beside = q
 		return batches, q.doubts.Checks
 	}
-	if len(q.submissions) > 0 && o.unchecked.Len() > 0 {
+	if len(q.portions) > 0 && o.unchecked.Len() > 0 {
 		o.wakeAt(now, now.Steady)
 	}
 	q.valid = protocol.VerifyEach(q.doubts.Checks)
@@ -355,7 +444,7 @@ func (o *Observer) nextInquiry(now Time, round bool) *inquiry {
 		if o.stale(now, next) {
 			stale = append(stale, next)
 		}
-		if q.weight >= MaxChecks {
+		if q.full() {
 			break
 		}
 	}
@@ -367,31 +456,31 @@ func (o *Observer) nextInquiry(now Time, round bool) *inquiry {
 		o.unchecked.Push(c, c.cost, c.batch.From, Bulk)
 		o.wakeAt(now, now.Steady)
 	}
-	full := q.weight >= MaxChecks
+	full := q.full()
 	o.pressed, o.behind = o.pressed && full, round && full // After a full job the next follows at once.
-	if round && len(q.submissions) > 0 {
+	if round && len(q.portions) > 0 {
 		o.member.Rounds.taken = true
 	}
-	q.doubts = o.member.Verified.Doubt(q.checks)
+	q.doubts = o.member.Verified.Doubt(q.checks())
 	return q
 }
 
 func (o *Observer) conclude(now Time, q *inquiry) (batches []*Batch) {
-	valid, signed := o.member.Verified.Resolve(q.doubts, q.valid), false
-	for i, sub := range q.submissions {
-		if i == 0 || q.submissions[i-1].batch != sub.batch {
-			signed, valid = valid[0], valid[1:]
+	valid := o.member.Verified.Resolve(q.doubts, q.valid)
+	for _, p := range q.portions {
+		b, signed := p.batch, valid[0]
+		valid = valid[1:]
+		for _, sub := range p.submissions {
+			o.dismiss(sub)
+			if signed && !slices.Contains(valid[:len(sub.checks())], false) {
+				o.accept(now, sub)
+			} else {
+				o.reject(now, sub)
+			}
+			valid = valid[len(sub.checks()):]
 		}
-		o.dismiss(sub)
-		if signed && !slices.Contains(valid[:len(sub.checks)], false) {
-			o.accept(now, sub)
-		} else {
-			o.reject(now, sub)
-		}
-		valid = valid[len(sub.checks):]
-		sub.batch.unchecked--
-		if sub.batch.unchecked == 0 {
-			batches = append(batches, sub.batch)
+		if b.portion, b.unchecked = nil, b.unchecked-len(p.submissions); b.unchecked == 0 {
+			batches = append(batches, b)
 		}
 	}
 	return batches
@@ -402,8 +491,8 @@ func (o *Observer) reject(now Time, sub *Submission) {
 	sub.batch.fast = false
 	o.emit(Event{Kind: Forgery, By: Source{sub.batch.From, Answers}})
 	o.unchecked.Charge(ForgeryCost, sub.batch.From, Answers)
-	o.member.Credit.forfeit(now.Steady, sub.batch.From, 1+len(sub.checks), sub.setAside)
-	if p := o.payments[sub.id]; p != nil && p.stage == Waiting && sub.deadline() < now.Wall {
+	o.member.Credit.forfeit(now.Steady, sub.batch.From, 1+len(sub.checks()), sub.setAside)
+	if p := o.payments.get(sub.id()); p != nil && p.stage == Waiting && sub.deadline() < now.Wall {
 		o.lapseAtDeadline(now, p)
 	}
 }

@@ -13,12 +13,14 @@ import (
 func (o *Observer) Close(until protocol.Instant) bool {
 	o.closing = max(o.closing, until)
 	for _, sub := range o.timely {
-		if sub.deadline() <= until {
-			return false
+		for ; sub != nil; sub = sub.next {
+			if sub.deadline() <= until {
+				return false
+			}
 		}
 	}
-	for _, p := range o.payments {
-		if p.stage < Counted && p.observation.Finding == tally.Accepted && p.observation.Deadline <= until {
+	for p := range o.payments.all() {
+		if p.stage < Counted && p.finding == tally.Accepted && p.deadline <= until {
 			return false
 		}
 	}
@@ -34,8 +36,8 @@ func (o *Observer) mayVote(deadline protocol.Instant) bool {
 // Closed drops the payments that the log has just aborted by closing their deadlines. Whoever waits for one asks again.
 func (o *Observer) Closed() {
 	var closed []*Payment
-	for _, p := range o.payments {
-		if p.stage != Filed && o.member.Count.IsClosed(p.observation.Deadline) {
+	for p := range o.payments.all() {
+		if p.stage != Filed && o.member.Count.IsClosed(p.deadline) {
 			closed = append(closed, p)
 		}
 	}
@@ -49,6 +51,6 @@ func (o *Observer) Closed() {
 
 // decided reports whether the count has reached a payment's verdict. It may read the disk.
 func (o *Observer) decided(p *Payment) bool {
-	count, deadline := o.member.Count, p.observation.Deadline
+	count, deadline := o.member.Count, p.deadline
 	return count.IsClosed(deadline) || o.member.Archive.Holds(p.id, deadline, count.Pages)
 }

@@ -20,10 +20,17 @@ func (o *Observer) Unsaved() bool { return len(o.unsaved) > 0 }
 func (o *Observer) Save(now Time) []*Payment {
 	written := slices.DeleteFunc(o.unsaved, func(p *Payment) bool { return p.stage != Held })
 	o.unsaved, o.looked = nil, 0
+	// One that is promised later has its bundle untied, and must not take all the rest with it.
+	signed, unsigned := make([]*Payment, 0, len(written)), []*Payment(nil)
 	for _, p := range written {
-		p.stage, p.stored = Written, true
+		p.enter(Written)
+		if p.stored = true; p.signed {
+			signed = append(signed, p)
+		} else {
+			unsigned = append(unsigned, p)
+		}
 	}
-	o.member.Disk.Write(o.tie(now.Steady, written)...)
+	o.member.Disk.Write(append(o.tie(now.Steady, signed), o.tie(now.Steady, unsigned)...)...)
 	return written
 }
 
@@ -32,8 +39,8 @@ func (o *Observer) Save(now Time) []*Payment {
 func (o *Observer) Hold() bool {
 	var changes []store.Change
 	for _, p := range o.unsaved[o.looked:] {
-		if p.detach(); p.stage == Held && p.observation.Finding == tally.Accepted && !p.held {
-			p.held, changes = true, append(changes, o.row(store.Held, p, wire.Encode((*observationRow)(p))))
+		if p.detach(); p.stage == Held && p.finding == tally.Accepted && !p.held {
+			p.held, changes = true, append(changes, o.row(store.Held, p, p.encode()))
 		}
 	}
 	o.looked = len(o.unsaved)
@@ -46,7 +53,9 @@ func (o *Observer) Hold() bool {
 // Synced notes that what Save wrote is durable.
 func (o *Observer) Synced(written []*Payment) {
 	for _, p := range written {
-		p.stage, p.stood = max(p.stage, Saved), true
+		if p.stood = true; p.stage < Counted {
+			p.enter(Saved)
+		}
 		o.emit(Event{Kind: Durable, Payment: p})
 	}
 }
@@ -54,22 +63,24 @@ func (o *Observer) Synced(written []*Payment) {
 // Recall takes up the observations and the held acceptances that the disk has, unless the count has reached their verdicts.
 func (o *Observer) Recall() {
 	o.scan(store.Observations, func(p *Payment) {
-		if o.payments[p.id] != nil {
+		if o.payments.get(p.id) != nil {
 			return
 		}
-		o.payments[p.id], p.stage, p.stored = p, Saved, true
+		o.payments.add(p)
+		p.stage, p.stored = Saved, true
 		if p.signed {
 			o.emit(Event{Kind: Promised, Payment: p, By: p.sources[0]})
 		}
 		o.emit(Event{Kind: Needed, Payment: p})
 	})
 	o.scan(store.Held, func(p *Payment) {
-		if o.payments[p.id] == nil {
-			o.payments[p.id], p.stage, o.unsaved = p, Held, append(o.unsaved, p)
+		if o.payments.get(p.id) == nil {
+			o.payments.add(p)
+			p.stage, o.unsaved = Held, append(o.unsaved, p)
 			p.signed = false // No vote leaves before an observation is saved.
 			o.emit(Event{Kind: Needed, Payment: p})
 		}
-		o.payments[p.id].held = true
+		o.payments.get(p.id).held = true
 	})
 }
 
@@ -90,7 +101,8 @@ func (o *Observer) SavedAnswer(id protocol.PaymentID, deadline protocol.Instant)
 // overrule puts the log's word for the member's observation in place of the disk's, but only in memory.
 // This branch may be one that has lost, and a vote may rest on the row.
 func (o *Observer) overrule(p *Payment, observation tally.Observation) {
-	p.observation, p.batch, p.overruled = observation, nil, true
+	p.set(observation)
+	p.overruled = true
 }
 
 // Correct writes the log's word over an old disk's, which a winding up would read, and reports whether it wrote anything.
@@ -109,21 +121,21 @@ func (o *Observer) Correct() bool {
 	return len(changes) > 0
 }
 
-func decodeRow(row []byte) *Payment {
-	p := new(Payment)
-	if err := wire.Decode(row, (*observationRow)(p)); err != nil {
+func decodeRow(data []byte) (row observationRow) {
+	if err := wire.Decode(data, &row); err != nil {
 		panic(err) // The member stored it itself, under the store's checksums.
 	}
-	return p
+	return row
 }
 
 // scan visits the payments of a table that are undecided, and drops the rest.
 func (o *Observer) scan(table store.Table, visit func(*Payment)) {
-	o.member.Disk.Scan(table.Key(o.member.Committee), func(row []byte) {
-		p := decodeRow(row)
-		p.sources = []Source{{Name: o.member.Name, Lane: Answers}}
-		p.id = p.observation.Payment(o.member.Committee)
-		if o.payments[p.id] == nil && o.decided(p) {
+	o.member.Disk.Scan(table.Key(o.member.Committee), func(data []byte) {
+		row := decodeRow(data)
+		p := &Payment{id: row.observation.Payment(o.member.Committee), deadline: row.observation.Deadline, signed: row.signed}
+		p.set(row.observation)
+		p.sources, p.rare.consents = []Source{{Name: o.member.Name, Lane: Answers}}, row.consents
+		if o.payments.get(p.id) == nil && o.decided(p) {
 			o.member.Disk.Write(o.row(table, p, nil))
 		} else {
 			visit(p)
@@ -132,7 +144,7 @@ func (o *Observer) scan(table store.Table, visit func(*Payment)) {
 }
 
 func (o *Observer) row(table store.Table, p *Payment, value []byte) store.Change {
-	return store.Change{Key: table.PaymentKey(o.member.Committee, p.id, p.observation.Deadline), Value: value}
+	return store.Change{Key: table.PaymentKey(o.member.Committee, p.id, p.deadline), Value: value}
 }
 
 // ArchiveChanged notes that a snapshot has added to the archive.

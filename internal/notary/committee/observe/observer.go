@@ -6,12 +6,12 @@
 package observe
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/internal/notary/committee/archive"
 	"example.com/relay/internal/notary/committee/batch"
 	"example.com/relay/internal/notary/committee/deliver"
@@ -64,7 +64,7 @@ type Observer struct {
 	member Member
 	events []Event
 
-	payments  map[protocol.PaymentID]*Payment
+	payments  table
 	undecided flow.Room               // Those without a verdict, by the caller that started them.
 	kept      flow.Room               // Those of wallets that found no room there. It only counts them.
 	owed      int                     // Those that are observed, and have no verdict.
@@ -110,9 +110,9 @@ const (
 // New returns an observer that has yet to Recall what its disk holds.
 func New(m Member) *Observer {
 	o := &Observer{
-		member: m, payments: map[protocol.PaymentID]*Payment{},
+		member:    m,
 		undecided: flow.Room{Size: undecidedRoom, Reserve: true},
-		checking:  checking{timely: map[protocol.PaymentID]*Submission{}},
+		checking:  checking{timely: map[uint64]*Submission{}},
 	}
 	o.untieEarlier()
 	return o
@@ -130,14 +130,14 @@ func (o *Observer) Drain(handle func(Event)) {
 func (o *Observer) emit(e Event) { o.events = append(o.events, e) }
 
 // Len is how many payments are in memory.
-func (o *Observer) Len() int { return len(o.payments) }
+func (o *Observer) Len() int { return o.payments.used }
 
 // Owed is how many payments it has observed for a caller, and has no verdict on.
 func (o *Observer) Owed() int { return o.owed }
 
 // Payments returns all that are in memory, in the order of their IDs.
 func (o *Observer) Payments() []*Payment {
-	return inOrder(slices.Collect(maps.Values(o.payments)))
+	return inOrder(slices.Collect(o.payments.all()))
 }
 
 func inOrder(payments []*Payment) []*Payment {
@@ -148,7 +148,13 @@ func inOrder(payments []*Payment) []*Payment {
 // Tidy forgets the payments that have lingered long enough, and asks for a round when the next deadline is due. It follows Check in each round.
 func (o *Observer) Tidy(now Time) {
 	for page := range o.lingering.Due(now.Steady) {
-		for _, p := range page {
+		for i, p := range page {
+			if i+warm.Group < len(page) {
+				warm.Value(&page[i+warm.Group].id)
+			}
+			if i+warm.Group/2 < len(page) {
+				o.payments.expect([]protocol.Verdict{{Payment: page[i+warm.Group/2].id}}, false)
+			}
 			o.forget(p)
 		}
 	}
@@ -163,29 +169,28 @@ func (o *Observer) wakeAt(now Time, t protocol.Instant) {
 	}
 }
 
-// track returns a new payment, or nil if there is no room. One that comes from
-// the log has no caller, and always has room, since the count bounds those.
-func (o *Observer) track(by Source, id protocol.PaymentID, terms tally.Observation) *Payment {
-	p := &Payment{id: id, observation: terms.AsLapsed()}
+// track returns a new payment, or nil if there is no room. One that comes from the log has no caller, and always
+// has room, since the count bounds those. Last is the berth of the caller's last one, if that is to hand.
+func (o *Observer) track(by Source, id protocol.PaymentID, deadline protocol.Instant, last *berth) *Payment {
+	var b *berth
 	if by.Name != "" {
-		b, ok := o.berthFor(by)
-		if !ok || len(o.payments) >= maxPayments {
+		if b = o.berthFor(by, last); b == nil || o.payments.used >= maxPayments {
 			return nil
 		}
 		b.room.Take(b.holder, 1)
-		p.berth = b
 	}
 	if o.rationed {
 		o.member.Ration.used.Take(o.holder(by.Name), 1)
 	}
-	o.payments[id] = p
+	p := &Payment{id: id, deadline: deadline, berth: b}
+	o.payments.add(p)
 	return p
 }
 
 func (o *Observer) forget(p *Payment) {
 	if !p.forgotten {
 		p.forgotten = true
-		delete(o.payments, p.id)
+		o.payments.remove(p)
 	}
 }
 

@@ -31,16 +31,19 @@ func holder(network *config.Directory, caller string) string {
 
 func (o *Observer) holder(caller string) string { return holder(o.member.Ledgers.Network, caller) }
 
-// berthFor returns where a caller's next payment would go, if there is room for it.
-func (o *Observer) berthFor(by Source) (berth, bool) {
-	holder := o.holder(by.Name)
-	if !o.hasRation(by) {
-		return berth{}, false
+// berthFor returns where a caller's next payment would go, or nil if there is no room for it. Last is where one has gone, or nil.
+func (o *Observer) berthFor(by Source, last *berth) *berth {
+	if last == nil || last.room != &o.undecided {
+		last = &berth{&o.undecided, o.holder(by.Name)}
 	}
-	if o.undecided.Fits(holder, 1) {
-		return berth{&o.undecided, holder}, true
+	switch {
+	case !o.hasRation(by):
+	case o.undecided.Fits(last.holder, 1):
+		return last
+	case by.Lane == Answers && o.Undecided(by.Name) < o.Part(by.Name, keptRoom):
+		return &berth{&o.kept, last.holder}
 	}
-	return berth{&o.kept, holder}, by.Lane == Answers && o.Undecided(by.Name) < o.Part(by.Name, keptRoom)
+	return nil
 }
 
 // Part is a caller's part of a room that is divided equally among the wallets. Any other caller has none.
@@ -52,10 +55,7 @@ func (o *Observer) Part(caller string, room int) int {
 	return room / max(len(network.Ledgers), fewestParts)
 }
 
-func (o *Observer) hasRoom(by Source) bool {
-	_, ok := o.berthFor(by)
-	return ok
-}
+func (o *Observer) hasRoom(by Source) bool { return o.berthFor(by, nil) != nil }
 
 // Undecided is how many of the payments that a caller, or its ledger, started the log has yet to decide.
 func (o *Observer) Undecided(caller string) int {

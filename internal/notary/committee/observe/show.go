@@ -35,7 +35,7 @@ type showing struct {
 
 // counted notes that the log has this member's observation of a payment that is still open.
 func (o *Observer) counted(now Time, p *Payment) {
-	if p.stage < Counted && p.observation.Finding != tally.Lapsed {
+	if p.stage < Counted && p.finding != tally.Lapsed {
 		o.showings = append(o.showings, showing{p, now.Steady.Add(showAfter)})
 	}
 	p.stage = Counted
@@ -48,7 +48,7 @@ func (o *Observer) Show(now Time) (answers []Evidence) {
 		p := o.showings[0].Payment
 		o.showings[0] = showing{}
 		o.showings = append(o.showings[1:], showing{p, now.Steady.Add(showAfter)})
-		answers, signatures = append(answers, Evidence{p.Observation(), p.consents}), signatures+1+len(p.consents)
+		answers, signatures = append(answers, Evidence{p.Observation(), p.consents()}), signatures+1+len(p.consents())
 	}
 	return answers
 }
@@ -56,7 +56,7 @@ func (o *Observer) Show(now Time) (answers []Evidence) {
 // Lacks reports whether an answer that another member shows would be of use. It takes up only payments that
 // the log has brought it, so they have their room in the count already, and are published at the pace of rumours.
 func (o *Observer) Lacks(id protocol.PaymentID) bool {
-	p := o.payments[id]
+	p := o.payments.get(id)
 	return p != nil && p.stage == Waiting && o.member.Count.Tally(id) != nil
 }
 
@@ -66,6 +66,6 @@ func (o *Observer) Shown(now Time, e Evidence) {
 		return // Its lapse is left to the end of the round, when all that came in time is known.
 	}
 	if checks, ok := e.Observation.Checks(o.member.Committee, e.Consents); ok && o.member.Verified.All(checks) {
-		o.observeAnswer(now, o.payments[e.Observation.Payment(o.member.Committee)], e, now.Wall, nil)
+		o.observeAnswer(now, o.payments.get(e.Observation.Payment(o.member.Committee)), e, now.Wall, nil)
 	}
 }

@@ -30,7 +30,7 @@ func NewUnread() Unread {
 
 // Add notes when a Submit arrived.
 func (u Unread) Add(m *protocol.Submit, at protocol.Instant) {
-	if len(m.Responses) <= protocol.MaxAnswers {
+	if len(m.Lines) <= protocol.MaxAnswers {
 		u.arrivals[m], u.unlisted[m] = at, true
 	}
 }
@@ -45,9 +45,9 @@ func (u Unread) Remove(m *protocol.Submit) {
 }
 
 func (u Unread) count(m *protocol.Submit, at protocol.Instant, n int) {
-	for i := range m.Responses {
-		if terms := &m.Responses[i].Terms; at <= terms.Deadline {
-			key := mention{terms.Deadline, terms.Details}
+	for i := range m.Lines {
+		if line := &m.Lines[i]; at <= line.Deadline {
+			key := mention{line.Deadline, line.Details}
 			u.timely[key] += n
 			if u.timely[key] == 0 {
 				delete(u.timely, key)
@@ -60,7 +60,7 @@ func (u Unread) count(m *protocol.Submit, at protocol.Instant, n int) {
 func (u Unread) Late(before protocol.Instant) (answers int) {
 	for m, at := range u.arrivals {
 		if at < before {
-			answers += len(m.Responses)
+			answers += len(m.Lines)
 		}
 	}
 	return answers
@@ -80,5 +80,5 @@ func (u Unread) names(p *Payment) bool {
 		u.count(m, u.arrivals[m], 1)
 		delete(u.unlisted, m)
 	}
-	return u.timely[mention{p.observation.Deadline, p.observation.Details}] > 0
+	return u.timely[mention{p.deadline, p.terms().Details}] > 0
 }

@@ -1,10 +1,10 @@
 package observe
 
 import (
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/internal/notary/committee/archive"
 	"example.com/relay/internal/notary/committee/batch"
 	"example.com/relay/internal/notary/committee/deliver"
-	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/protocol"
 )
@@ -16,9 +16,10 @@ func (o *Observer) File(now Time, page *archive.Page, sheet *deliver.Sheet) (new
 	var rows []store.Change
 	filed, deadlines := make([]*Payment, len(page.Verdicts())), page.Deadlines()
 	for i, v := range page.Verdicts() {
-		p := o.payments[v.Payment]
+		o.payments.expect(warm.Next(page.Verdicts(), i), true)
+		p := o.payments.get(v.Payment)
 		if p == nil {
-			p = o.track(Source{}, v.Payment, tally.Observation{Deadline: deadlines[i]})
+			p = o.track(Source{}, v.Payment, deadlines[i], nil)
 		}
 		rows, filed[i], news = o.file(rows, p), p, news || !p.verdict.Known()
 		o.Settle(p, sheet.At(i))
@@ -30,7 +31,7 @@ func (o *Observer) File(now Time, page *archive.Page, sheet *deliver.Sheet) (new
 
 // file notes that the log has a payment's verdict, and adds any change that drops its observation.
 func (o *Observer) file(changes []store.Change, p *Payment) []store.Change {
-	if b := p.berth; b.room != nil { // Not at the seal, which a faulty carrier can keep from the log.
+	if b := p.berth; b != nil { // Not at the seal, which a faulty carrier can keep from the log.
 		b.room.Free(b.holder, 1)
 	}
 	if row := p.bundle; row != nil {
@@ -44,8 +45,10 @@ func (o *Observer) file(changes []store.Change, p *Payment) []store.Change {
 		changes = append(changes, o.row(store.Held, p, nil))
 	}
 	p.stood = p.stood || p.stage == Saved || p.stage == Counted
-	p.stage, p.berth, p.stored, p.held, p.consents = Filed, berth{}, false, false, nil
-	p.bundle, p.batch = nil, nil
+	p.stage, p.berth, p.stored, p.held, p.bundle = Filed, nil, false, false, nil
+	if p.rare != nil {
+		p.rare.consents = nil
+	}
 	o.owe(p, false)
 	o.emit(Event{Kind: Closed, Payment: p})
 	return changes
@@ -59,8 +62,8 @@ func (o *Observer) Settle(p *Payment, verdict deliver.Place) {
 	p.verdict = verdict
 	o.owe(p, false)
 	o.emit(Event{Kind: Decided, Payment: p})
-	for _, name := range p.listeners {
-		if verdict.Fast() { // They are about to get the endorsements of a page.
+	if p.rare != nil && verdict.Fast() { // Otherwise they are about to get the endorsements of a page.
+		for _, name := range p.rare.listeners {
 			o.member.Desk.Order(verdict, name)
 		}
 	}
@@ -73,8 +76,8 @@ func (o *Observer) Settle(p *Payment, verdict deliver.Place) {
 
 // WaitingLedgers returns those that a verdict's Submits named, unless a fast seal had brought it already.
 func (o *Observer) WaitingLedgers(verdict deliver.Place) []string {
-	if p := o.payments[verdict.Verdict().Payment]; p != nil && p.verdict == verdict {
-		return p.ledgers
+	if p := o.payments.get(verdict.Verdict().Payment); p != nil && p.verdict == verdict {
+		return p.ledgers()
 	}
 	return nil
 }
@@ -85,9 +88,12 @@ func (o *Observer) Signatures() *protocol.Verified { return o.member.Verified }
 // Batches implements tally.Memory.
 func (o *Observer) Batches() *batch.Cache { return o.member.Batches }
 
+// Expect implements tally.Memory.
+func (o *Observer) Expect(verdicts []protocol.Verdict) { o.payments.expect(verdicts, true) }
+
 // Filed implements tally.Memory. After a restart or half a snapshot the archive is ahead of the count.
 func (o *Observer) Filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool {
-	if p := o.payments[id]; p != nil {
+	if p := o.payments.get(id); p != nil {
 		return p.stage == Filed
 	}
 	return o.member.Archive.Holds(id, deadline, pages)

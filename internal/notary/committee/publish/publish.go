@@ -92,6 +92,7 @@ type Publisher struct {
 	silent    [protocol.MaxNotaries]int // For how many blocks in a row each member has left observing to the others.
 	passed    uint64                    // The set of those that are not waited for.
 	flush     flush
+	lastNamed *string
 }
 
 // New returns a publisher with nothing to publish.
@@ -109,8 +110,16 @@ func New(m Member, count *tally.Count) *Publisher {
 func (pub *Publisher) Promise(p *observe.Payment, caller string) {
 	if !p.Decided() {
 		pub.promised.Take(caller, 1)
-		p.Promisee = caller
+		p.Promisee = pub.named(caller)
 	}
+}
+
+// named returns a caller's name in the form that payments keep. They come by the batch, and share it.
+func (pub *Publisher) named(caller string) *string {
+	if pub.lastNamed == nil || *pub.lastNamed != caller {
+		pub.lastNamed = new(caller)
+	}
+	return pub.lastNamed
 }
 
 // MayPromise reports whether there is that room for so many of a caller's payments.
@@ -121,17 +130,17 @@ func (pub *Publisher) MayPromise(caller string, payments int) bool {
 
 // Decided frees the room of a promise, since the payment has a verdict.
 func (pub *Publisher) Decided(p *observe.Payment) {
-	if p.Promisee != "" {
-		pub.promised.Free(p.Promisee, 1)
-		p.Promisee = ""
+	if p.Promisee != nil {
+		pub.promised.Free(*p.Promisee, 1)
+		p.Promisee = nil
 	}
 }
 
 // Filed frees all of a payment's room, since the log has its verdict.
 func (pub *Publisher) Filed(p *observe.Payment) {
-	if p.Publisher != "" {
-		pub.published.Free(p.Publisher, 1)
-		p.Publisher = ""
+	if p.Publisher != nil {
+		pub.published.Free(*p.Publisher, 1)
+		p.Publisher = nil
 	}
 	pub.Decided(p)
 }

@@ -63,9 +63,9 @@ func (pub *Publisher) Heard(p *observe.Payment, t *tally.Tally) {
 	}
 	p.Tellers |= members
 	own := observe.Source{Name: pub.member.Name, Lane: observe.Answers}
-	if t.Opener == pub.member.Place && p.Publisher == "" && slices.Contains(p.Sources(), own) {
+	if t.Opener == pub.member.Place && p.Publisher == nil && slices.Contains(p.Sources(), own) {
 		pub.published.Take(own.Name, 1) // It was published in an earlier life, and still takes room.
-		p.Publisher = own.Name
+		p.Publisher = &pub.member.Name
 	}
 }
 

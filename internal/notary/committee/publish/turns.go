@@ -143,9 +143,9 @@ func (pub *Publisher) choose(now protocol.Instant) (chosen []turn) {
 			spared = append(spared, p)
 			continue
 		}
-		if !ofMember(t.Source) && !p.Decided() && p.Publisher == "" {
+		if !ofMember(t.Source) && !p.Decided() && p.Publisher == nil {
 			pub.published.Take(t.Name, 1)
-			p.Publisher = t.Name
+			p.Publisher = pub.named(t.Name)
 		}
 		t.vouched = pub.vouched(t)
 		chosen = append(chosen, t)
@@ -195,13 +195,13 @@ func (pub *Publisher) mayGo(now protocol.Instant, t turn) bool {
 		return false
 	case t.Lane == flushes:
 		return true
-	case !pub.mayOpen() && t.Promisee == "" && pub.count.Tally(t.ID()) == nil:
+	case !pub.mayOpen() && t.Promisee == nil && pub.count.Tally(t.ID()) == nil:
 		return false
 	case t.Lane == hearsay && pub.idle.Wait(now, t.Name, 1) > 0:
 		return false
 	case ofMember(t.Source):
 		return pub.pace.Allow(now, t.Name, 1) && (t.Lane == rumours || pub.idle.Allow(now, t.Name, 1))
-	case t.Decided() || t.Publisher != "":
+	case t.Decided() || t.Publisher != nil:
 		return true // It takes no more room.
 	}
 	// The reserve is measured from the caller's part, or a few light callers could overfill the room and shut out every busy one.

@@ -3,6 +3,7 @@ package tally
 import (
 	"math/bits"
 
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/internal/notary/committee/batch"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -98,6 +99,7 @@ func (b *block) backings(votes []Vote) map[protocol.Hash]backing {
 func (b *block) noteNews(part *batch.Part, members uint64) bool {
 	had := len(b.news)
 	for line, verdict := range part.Batch.Verdicts() {
+		b.memory.Expect(warm.Next(part.Batch.Verdicts(), line))
 		v, backers := testimony{id: verdict.Payment, part: part, line: line}, members
 		if t := b.tallies[v.id]; t != nil && verdict.Execute {
 			backers &^= t.No

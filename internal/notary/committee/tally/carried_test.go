@@ -32,7 +32,7 @@ func newHall() *hall {
 	plain := protocol.Terms{Mode: protocol.Atomic, Committee: h.id, Deadline: 1, Receiver: receiver.Public().Key()}
 	full := plain
 	full.Parties, full.Consents, full.Prompt = protocol.Hash{1}, protocol.Hash{2}, true
-	h.answers, _ = batch.Of(receiver.Submit(protocol.Response{Terms: plain, Accept: true}, protocol.Response{Terms: full, Accept: true}))
+	h.answers = batch.Of(receiver.Submit(protocol.Response{Terms: plain, Accept: true}, protocol.Response{Terms: full, Accept: true}))
 	return h
 }
 

@@ -85,6 +85,8 @@ type Memory interface {
 	Signatures() *protocol.Verified
 	// Batches only saves hashing one twice.
 	Batches() *batch.Cache
+	// Expect only saves waiting for memory, by saying which payments Filed will be asked about.
+	Expect([]protocol.Verdict)
 	// Filed reports whether the payment is on one of the first pages.
 	Filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool
 }

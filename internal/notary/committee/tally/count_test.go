@@ -43,6 +43,8 @@ func TestMembersWithNoRoomStillDecideWhatIsOpen(t *testing.T) {
 // A nosy memory knows nothing.
 type nosy struct{}
 
+func (*nosy) Expect([]protocol.Verdict) {}
+
 func (*nosy) Filed(protocol.PaymentID, protocol.Instant, uint64) bool { return false }
 func (*nosy) Batches() *batch.Cache                                   { return new(batch.Cache) }
 func (*nosy) Signatures() *protocol.Verified                          { return new(protocol.Verified) }
