@@ -18,6 +18,9 @@ const (
 	roundsPerEntry = 7
 	entryGap       = 4 * time.Millisecond
 	entryBurst     = 4
+	// Full entries need not wait for a slow sync, which would bound the ledger's rate. Those are fullGap apart, and stop when mostAhead are unapplied.
+	fullGap   = 8 * time.Millisecond
+	mostAhead = 8
 )
 
 type proposal struct {
@@ -32,7 +35,7 @@ func (l *leader) entryGap() time.Duration { return max(entryGap, roundsPerEntry*
 // mayPropose reports whether the log would take an entry now. If not, another round comes when it may.
 func (l *leader) mayPropose(now protocol.Instant) bool {
 	if l.group.Syncing() {
-		return false // Its end brings the round.
+		return l.mayRunAhead(now) // Its end brings a round.
 	}
 	if l.intake.Full() {
 		return true // To wait would not make it any cheaper, and would bound the ledger's rate.
@@ -43,6 +46,17 @@ func (l *leader) mayPropose(now protocol.Instant) bool {
 	if !l.intake.HasClaims() && l.entered <= now {
 		at = max(at, l.entryBeat().Next(l.entered+1))
 	}
+	if at > now {
+		l.out.WakeAt(at)
+	}
+	return at <= now
+}
+
+func (l *leader) mayRunAhead(now protocol.Instant) bool {
+	if !l.intake.Full() || len(l.proposals) >= l.portion.of(mostAhead) {
+		return false
+	}
+	at := min(l.entered, now).Add(fullGap)
 	if at > now {
 		l.out.WakeAt(at)
 	}
@@ -70,6 +84,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 		}
 	}
 	l.enter(now, e, commands)
+	l.mayRunAhead(now) // For its wake-up.
 }
 
 // walletToName is the wallet's identity, if the book lacks it.

@@ -103,6 +103,7 @@ type Queue struct {
 	arrived  []*Command            // Those that the time in the log may not have caught up with.
 	next     entry                 // All the others, while they fit in one entry.
 	turns    flow.Queue[*Command]  // Or else they are here, by member, then lane, then account.
+	verdicts flow.Queue[*Command]  // But verified verdicts that are not bulk are here, by bearer.
 	rooms    [lanes]flow.Room      // By member's name, so that a new link gains nothing.
 	reserved node.Timers[*Command] // The reserved claims among those, by their escrows' expiry.
 	earliest protocol.Instant
@@ -170,11 +171,13 @@ func (q *Queue) Len(path ...string) int {
 	if len(path) > 0 {
 		q.spill()
 	}
-	return len(q.next.commands) + q.turns.Len(path...)
+	return len(q.next.commands) + q.turns.Len(path...) + q.verdicts.Len(path...)
 }
 
 // Full reports whether they would fill an entry.
-func (q *Queue) Full() bool { return q.turns.Cost() >= q.chunk || !q.next.open(q.chunk) }
+func (q *Queue) Full() bool {
+	return q.turns.Cost()+q.verdicts.Cost() >= q.chunk || !q.next.open(q.chunk)
+}
 
 // Enter lets commands wait for an entry once that could not be dated before they arrived,
 // which would let a late claim pass for timely. It returns those that it refuses.
@@ -201,7 +204,7 @@ func (q *Queue) Enter(logTime protocol.Instant) (refused []*Command) {
 
 // wait has a command wait for an entry. While all fit in the next, their turns would decide nothing, and so they take none.
 func (q *Queue) wait(m *Command) {
-	if q.turns.Len() == 0 && q.next.open(q.chunk) {
+	if q.turns.Len()+q.verdicts.Len() == 0 && q.next.open(q.chunk) {
 		q.next.add(m)
 	} else {
 		q.spill()
@@ -224,7 +227,9 @@ func (q *Queue) takeTurn(m *Command) {
 	switch {
 	case m.Bulk:
 		q.turns.Push(m, m.cost, "!bulk", m.Member)
-	case m.bare(), m.reserved:
+	case m.bare():
+		q.verdicts.Push(m, m.cost, m.Member)
+	case m.reserved:
 		q.turns.Push(m, m.cost, flow.Urgent, m.Member)
 	default:
 		q.turns.Push(m, m.cost, m.Member, laneNames[m.lane], m.account)
@@ -317,18 +322,31 @@ func (e *entry) add(m *Command) {
 	e.commands, e.size, e.cost = append(e.commands, m), e.size+m.size, e.cost+m.cost
 }
 
+func (e *entry) fill(from *flow.Queue[*Command], chunk int) {
+	for e.open(chunk) && from.Len() > 0 {
+		if m, _ := from.Pop(); !m.taken {
+			m.taken = true
+			e.add(m)
+		}
+	}
+}
+
 // Take takes the next entry's commands. Claims come first, and reserved ones never wait for its space.
 func (q *Queue) Take() []*Command {
 	e := q.next
 	if q.next = (entry{}); e.commands == nil {
 		e.commands = q.takeReserved(q.whole / ReservedBytes)
 	}
-	for e.open(q.chunk) && q.turns.Len() > 0 {
-		if m, _ := q.turns.Pop(); !m.taken {
-			m.taken = true
-			e.add(m)
-		}
+	// A verdict costs about half as much again as its Prepare did. With only a turn among all the members,
+	// a ledger that had more than it could log would go on taking escrows, and fall ever further behind in settling them.
+	var verdicts entry
+	for verdicts.open(q.chunk*2/3) && q.verdicts.Len() > 0 {
+		m, _ := q.verdicts.Pop()
+		verdicts.add(m)
+		e.add(m)
 	}
+	e.fill(&q.turns, q.chunk)
+	e.fill(&q.verdicts, q.chunk)
 	slices.SortStableFunc(e.commands, func(a, b *Command) int { return int(min(a.lane, Releases)) - int(min(b.lane, Releases)) })
 	return e.commands
 }
