@@ -48,44 +48,42 @@ func TestABillIsNotPayableAgainAfterARestoreAndARevokedKey(t *testing.T) {
 	}
 }
 
-// uncounting is a ledger that takes no rows from the moment that it shows an executed escrow, until it is mended.
+// uncounting is a ledger that takes no rows from the moment that an escrow is claimed, until it is mended.
 type uncounting struct {
 	node.Core
-	shown  bool
-	mended *atomic.Bool
+	claimed         bool
+	dropped, mended *atomic.Bool
 }
 
 func (u *uncounting) Step(now protocol.Instant, from string, input any) {
-	if m, ok := input.(*protocol.Request); ok && u.shown && !u.mended.Load() {
-		if _, rows := m.Body.(*protocol.Write); rows {
-			return
+	if m, ok := input.(*protocol.Request); ok {
+		switch m.Body.(type) {
+		case *protocol.Claim:
+			u.claimed = true
+		case *protocol.Write:
+			if u.claimed && !u.mended.Load() {
+				u.dropped.Store(true)
+				return
+			}
 		}
 	}
 	u.Core.Step(now, from, input)
 }
 
-func (u *uncounting) Ready(now protocol.Instant) node.Effects {
-	effects := u.Core.Ready(now)
-	for _, sent := range effects.Send {
-		if m, ok := sent.Message.(*protocol.Changes); ok {
-			u.shown = u.shown || slices.ContainsFunc(m.Escrows, func(e protocol.Escrow) bool { return e.State == protocol.Executed && e.Payee == "2" })
-		}
-	}
-	return effects
-}
-
 func TestAPaymentThatALostWalletAcceptedIsCounted(t *testing.T) {
 	for name, noKeys := range map[string]bool{"lost": false, "lost for good": true} {
 		t.Run(name, func(t *testing.T) {
-			c, mended := newApp(t), new(atomic.Bool)
+			c, dropped, mended := newApp(t), new(atomic.Bool), new(atomic.Bool)
 			if noKeys {
 				c.KeepNoKeys("B/wallet")
 			}
 			c.Restart("B/0", func(n *pocket.Node) {
-				n.Wrap = func(core node.Core) node.Core { return &uncounting{Core: core, mended: mended} }
+				n.Wrap = func(core node.Core) node.Core { return &uncounting{Core: core, dropped: dropped, mended: mended} }
 			})
 			bill := c.bill(yen(100))
-			c.payInFull(bill)
+			grant := c.spender(nil)
+			c.pay(grant, c.quote(bill, "receiveAmount", nil))
+			c.Eventually("the wallet to try to count it", dropped.Load)
 			c.Restart("B/wallet", func(n *pocket.Node) {
 				n.Config, n.Wrap = c.Revoke("B/wallet", pocket.Lost), nil
 				mended.Store(true)

@@ -22,7 +22,7 @@ func payeeOf(p *client.Payment) string {
 // billThatAccepted returns the bill in which a payment has room, or nil.
 func billThatAccepted(v state.View, p *client.Payment) *Bill {
 	for row := range v.Scan(records.Bills.Key(payeeOf(p)+"."), "", false) {
-		if !bytes.Contains(row.Value, []byte(p.ID)) {
+		if !bytes.Contains(row.Stated(), []byte(p.ID)) { // A revoked key leaves every row withheld.
 			continue
 		}
 		if b, err := LoadBill(v, strings.TrimPrefix(row.Key, records.Bills.Key(""))); err == nil && b.Accepted[p.ID] != 0 {
