@@ -85,7 +85,7 @@ func (s *seat) renewal(from int, m *Renewal) {
 	if m.Until > s.charter.Until && len(renewers) >= s.committee.Quorum() {
 		s.charter.Until, s.charter.Renewers = m.Until, renewers
 		s.saveCharter()
-		s.announceCharters()
+		s.charterNews = true
 	}
 }
 

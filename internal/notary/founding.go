@@ -176,7 +176,7 @@ func (n *Notary) founding(from string, m *Founding) {
 	switch s := n.seat(id); {
 	case !n.network.Is(from, config.Notary) || c.Place(n.network.Member(from).Identity()) < 0 || !n.allow(from, foundingCost):
 	case s != nil && len(m.Founders) < len(c.Members):
-		s.introduce(from)
+		n.introduce(s, from)
 	case s != nil:
 	case len(m.Founders) == len(c.Members):
 		n.regain(protocol.Charter{Committee: c, Grants: m.Grants, Founders: m.Founders})
@@ -191,11 +191,11 @@ func (n *Notary) founding(from string, m *Founding) {
 }
 
 // introduce gives a member what it needs to take its seat. Any charter goes first, since that says that the committee is not new.
-func (s *seat) introduce(member string) {
+func (n *Notary) introduce(s *seat, member string) {
 	if s.charter.Until != 0 {
-		s.out.Send(member, s.charters(member))
+		n.out.Send(member, n.charters(member))
 	}
-	s.out.Send(member, &Founding{*s.committee, s.charter.Grants, s.charter.Founders})
+	n.out.Send(member, &Founding{*s.committee, s.charter.Grants, s.charter.Founders})
 }
 
 // regain takes a seat on a committee that is already founded. This notary's own signature shows that it once
@@ -246,7 +246,7 @@ func (n *Notary) sit(charter protocol.Charter) {
 	if charter.Until != 0 && !n.sawBeginning(charter.Committee.ID()) {
 		n.markUnfilled(charter.Committee.ID()) // Before its log runs.
 	}
-	s := openSeat(n, charter)
+	s := openSeat(&n.host, charter)
 	s.taken = true
 	s.saveCharter()
 	n.seats = append(n.seats, s)
@@ -286,6 +286,7 @@ func (n *Notary) charters(to string) *protocol.Charters {
 }
 
 func (n *Notary) announceCharters() {
+	n.charterNews = false
 	for _, name := range n.watchers {
 		n.out.Send(name, n.charters(name))
 	}

@@ -48,8 +48,8 @@ func newLimits() limits {
 }
 
 // allow charges a caller, if it can pay.
-func (n *Notary) allow(caller string, tokens int) bool {
-	return n.limits.calls.Allow(n.clock, caller, tokens)
+func (h *host) allow(caller string, tokens int) bool {
+	return h.limits.calls.Allow(h.clock, caller, tokens)
 }
 
 // maySubmit charges for the answers in a Submit. A notary is no caller: that would be a way round the pace of its rumours.

@@ -3,7 +3,7 @@
 // puts the members' observations in order, and the first side to reach f+1 is
 // the verdict. docs/notary.md has the whole protocol.
 //
-// A Notary makes every decision, nearly all of them as one of its seats. In the order of a payment's life:
+// A Notary takes and gives up seats, and lends them a host. Each seat decides its own committee's payments. In the order of a payment's life:
 //
 //	founding, seating   taking a seat, and sharing the seats among wallets
 //	succession          keeping room for the successor of a committee with a lost key
@@ -60,49 +60,22 @@ const firstClock protocol.Instant = 1
 
 // A Notary is the core of one notary.
 type Notary struct {
-	name     string
-	config   *config.Node
-	network  *config.Directory
-	maxSeats int
-	founders []string // The wallets that may have a committee founded. Empty for all.
-	draining bool
-	disk     store.Store
-	openLog  OpenLog
-	nonce    protocol.Hash
-	out      node.Outbox
-	// keepCharter, if set, puts a charter where it outlasts the store. It is called from jobs.
-	keepCharter func(*protocol.Charter) error
+	host
 
-	// now is the wall clock, and is only for deadlines and charters. Every wait
-	// is measured on clock, which follows it but never goes back.
-	now, clock  protocol.Instant
-	nextChores  protocol.Instant
-	behindUntil protocol.Instant // Zero unless it is behind.
-	load        load
+	maxSeats   int
+	founders   []string // The wallets that may have a committee founded. Empty for all.
+	nextChores protocol.Instant
+	load       load
 
-	seats    []*seat
-	retired  retired
-	keyless  []*protocol.Charter // Of the committees whose key it has lost.
-	keeper   *closings.Keeper    // Nil for a core with no folder, which closes nothing.
-	lost     map[string]bool     // The notaries whose links have ended, and that have shown no charters since.
-	roll     rollCall
-	stale    *staleness // Nil unless it has lost the directory that it had.
-	poll     maystop.Poll
-	pledges  []*pledge
-	seating  seating
-	watchers []string // Of charters.
-	ledgers  deliver.Ledgers
-	credit   observe.Credit
-	unread   observe.Unread
-	rounds   observe.Rounds
-	limits   limits
-
-	gauge     space.Gauge
+	seats     []*seat
+	retired   retired
+	keyless   []*protocol.Charter // Of the committees whose key it has lost.
+	stale     *staleness          // Nil unless it has lost the directory that it had.
+	poll      maystop.Poll
+	pledges   []*pledge
+	seating   seating
+	watchers  []string        // Of charters.
 	shortages space.Shortages // Of the other notaries.
-	ration    observe.Ration
-
-	// What must wait for the sync under way, and for the one after it.
-	syncing, unsynced []func()
 }
 
 // synced is the result of the job that syncs the store.
@@ -111,13 +84,13 @@ type synced struct{}
 // New returns the core of the configured notary, with the seats that its disk
 // remembers. The nonce must be one that this notary has never used.
 func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash) *Notary {
-	n := &Notary{
+	n := &Notary{seating: openSeating(disk), host: host{
 		name: c.Name,
 		disk: disk, openLog: openLog, nonce: tally.Nonce(nonce), clock: firstClock,
 		roll:   rollCall{shared: map[string][]protocol.CommitteeID{}, unsure: map[string]bool{}},
 		lost:   map[string]bool{},
-		limits: newLimits(), credit: observe.NewCredit(), unread: observe.NewUnread(), seating: openSeating(disk),
-	}
+		limits: newLimits(), credit: observe.NewCredit(), unread: observe.NewUnread(),
+	}}
 	n.configure(c)
 	n.recallRetired()
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
@@ -132,7 +105,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 			n.lostKeyOf(&charter)
 			return
 		}
-		n.seats = append(n.seats, openSeat(n, charter))
+		n.seats = append(n.seats, openSeat(&n.host, charter))
 	})
 	n.roll.maxSilent = 1 + min(len(n.seats), 1)
 	return n
@@ -195,6 +168,10 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		n.hearCharters(from, m)
 	case *protocol.Found:
 		n.found(from, m.Committee)
+	case *Stranger:
+		if s := n.seat(m.Committee); s != nil && slices.Contains(s.others(), from) && n.allow(from, foundingCost) {
+			n.introduce(s, from)
+		}
 	case *Founding:
 		n.founding(from, m)
 	case *protocol.WatchVerdicts:
@@ -264,8 +241,11 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 		n.confirmDirectory()
 		n.expirePledges()
 		n.weighBacklog()
-		for i := len(n.seats) - 1; i >= 0; i-- { // It may remove that one.
-			n.seats[i].watchEnd()
+		n.inUse = slices.ContainsFunc(n.seats, func(s *seat) bool { return s.charter.Until > n.now && !s.unused() })
+		for _, s := range slices.Backward(n.seats) { // It may remove that one.
+			if s.watchEnd() {
+				n.retire(s.charter)
+			}
 		}
 	}
 	for _, s := range n.seats {
@@ -275,6 +255,9 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 		for _, leader := range n.ledgers.Leaders() {
 			n.out.Send(leader, new(n.rounds.Beat()))
 		}
+	}
+	if n.charterNews {
+		n.announceCharters()
 	}
 	if n.keeper != nil {
 		n.wakeAt(n.keeper.Ready(n.clock, n.now))
@@ -290,32 +273,6 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 	}
 	return effects
 }
-
-func (n *Notary) advance(now protocol.Instant) {
-	if n.now != 0 && now > n.now {
-		n.clock += now - n.now
-	}
-	n.now = now
-}
-
-func (n *Notary) time() observe.Time { return observe.Time{Wall: n.now, Steady: n.clock} }
-
-// due reports whether clock has reached t, and if not asks for a round then.
-func (n *Notary) due(t protocol.Instant) bool {
-	if t > n.clock {
-		n.wakeAt(t)
-	}
-	return t <= n.clock
-}
-
-func (n *Notary) wakeAt(t protocol.Instant) {
-	if t != 0 {
-		n.out.WakeAt(n.now + t - n.clock)
-	}
-}
-
-// afterSync runs then once all that has been written is durable.
-func (n *Notary) afterSync(then func()) { n.unsynced = append(n.unsynced, then) }
 
 func (n *Notary) seat(id protocol.CommitteeID) *seat {
 	for _, s := range n.seats {

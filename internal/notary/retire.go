@@ -43,8 +43,7 @@ func (s *seat) unused() bool {
 // idle reports whether the member would let the committee lapse for want of use. A founding takes every member,
 // so while one is out of reach it keeps a committee that may be the only one that payments could use.
 func (s *seat) idle() bool {
-	inUse := func(other *seat) bool { return other.charter.Until > s.now && !other.unused() }
-	return s.keeper != nil && s.unused() && (len(s.absent()) == 0 || slices.ContainsFunc(s.seats, inUse))
+	return s.keeper != nil && s.unused() && (len(s.absent()) == 0 || s.inUse)
 }
 
 // lapsing reports whether an idle committee has missed a renewal. Wallets may then need another with the same members.
@@ -73,14 +72,14 @@ func (s *seat) finished(by protocol.Instant) bool {
 // dormant reports whether the seat only waits to retire. It does not count against the limit, since that may take a quorum that is gone.
 func (s *seat) dormant() bool { return s.ended() || s.charter.Until <= s.now && s.unused() }
 
-// watchEnd is a chore.
-func (s *seat) watchEnd() {
+// watchEnd is a chore. It reports whether the seat is to be given up.
+func (s *seat) watchEnd() (over bool) {
 	if s.told != s.ended() {
 		s.told = !s.told
-		s.announceCharters()
+		s.charterNews = true
 	}
 	if s.keeper == nil {
-		return
+		return false
 	}
 	if s.justCalled() && s.unused() {
 		for _, name := range s.absent() {
@@ -88,9 +87,7 @@ func (s *seat) watchEnd() {
 		}
 	}
 	// One member's word will do for one that has the last closing, since the rest may then be too few to finish the log.
-	if s.position().Sealed == protocol.Never || believed(s.committee, s.retirees) || s.retirees != 0 && s.keeper.Has(s.id, protocol.Never) {
-		s.retire(s.charter)
-	}
+	return s.position().Sealed == protocol.Never || believed(s.committee, s.retirees) || s.retirees != 0 && s.keeper.Has(s.id, protocol.Never)
 }
 
 // believed reports whether a set of members has an honest one.

@@ -61,7 +61,7 @@ func (n *Notary) callRoll() {
 }
 
 // justCalled is true in the chores of one round each second.
-func (n *Notary) justCalled() bool { return n.roll.next.Sub(n.clock) == callAgain }
+func (h *host) justCalled() bool { return h.roll.next.Sub(h.clock) == callAgain }
 
 // hearCharters checks one false charter at most, so a liar can neither make work nor name a seat to be waited for.
 func (n *Notary) hearCharters(from string, m *protocol.Charters) {

@@ -24,7 +24,7 @@ const batchesKept = 2 * time.Second
 
 // A seat is this notary's part in one committee.
 type seat struct {
-	*Notary
+	*host
 	id        protocol.CommitteeID
 	within    Within
 	committee *protocol.Committee
@@ -78,40 +78,40 @@ func (v votes) list() (list []protocol.Vote) {
 	return list
 }
 
-func openSeat(n *Notary, charter protocol.Charter) *seat {
+func openSeat(h *host, charter protocol.Charter) *seat {
 	id := charter.Committee.ID()
 	s := &seat{
-		Notary: n, id: id, within: Within{id}, charter: charter, committee: &charter.Committee,
+		host: h, id: id, within: Within{id}, charter: charter, committee: &charter.Committee,
 	}
 	s.names = make([]string, len(s.committee.Members))
 	s.learnNames()
-	s.me = s.committee.Place(n.config.Self().Identity())
-	s.key, _ = keyOn(s.committee, n.config)
+	s.me = s.committee.Place(h.config.Self().Identity())
+	s.key, _ = keyOn(s.committee, h.config)
 	s.renewals, s.signatures = make([]Renewal, len(s.names)), make(votes, len(s.names))
 	s.loadCheckpoint()
 	s.archive = s.snapshots.Archive()
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses, Missing: s.missing}
-	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
+	s.desk = deliver.New(member, s.archive, &h.ledgers, &h.limits.loads, &h.out)
 	s.fast = fastpath.New[*observe.Batch](s.committee, s.me, s.key, &s.verified)
-	s.relay = deliver.NewRelay(s.committee, s.me, &n.ledgers, &n.out)
-	s.muster, s.opened = quorumread.New(s.committee), n.clock
-	s.unfilled = n.disk.Get(store.Unfilled.Key(id)) != nil
+	s.relay = deliver.NewRelay(s.committee, s.me, &h.ledgers, &h.out)
+	s.muster, s.opened = quorumread.New(s.committee), h.clock
+	s.unfilled = h.disk.Get(store.Unfilled.Key(id)) != nil
 	s.observer = observe.New(observe.Member{
-		Committee: id, Place: s.me, Name: n.name, Reach: reach,
-		Count: s.count, Archive: s.archive, Disk: n.disk, Desk: s.desk, Ledgers: &n.ledgers,
-		Credit: &n.credit, Ration: &n.ration, Unread: n.unread, Verified: &s.verified, Batches: &s.batches, Rounds: &n.rounds, Pushes: &n.limits.pushes, Out: &n.out,
+		Committee: id, Place: s.me, Name: h.name, Reach: reach,
+		Count: s.count, Archive: s.archive, Disk: h.disk, Desk: s.desk, Ledgers: &h.ledgers,
+		Credit: &h.credit, Ration: &h.ration, Unread: h.unread, Verified: &s.verified, Batches: &s.batches, Rounds: &h.rounds, Pushes: &h.limits.pushes, Out: &h.out,
 	})
 	s.publisher = publish.New(publish.Member{
-		Committee: s.committee, Names: s.names, Place: s.me, Name: n.name, Credit: &n.credit, Undecided: s.observer.Undecided, Part: s.observer.Part,
+		Committee: s.committee, Names: s.names, Place: s.me, Name: h.name, Credit: &h.credit, Undecided: s.observer.Undecided, Part: s.observer.Part,
 	}, s.count)
 	s.recall()
-	if n.disk.Get(store.Deserted.Key(id)) != nil {
+	if h.disk.Get(store.Deserted.Key(id)) != nil {
 		s.quitters = ^uint64(0)
 	}
-	if n.disk.Get(store.Frozen.Key(id)) != nil {
+	if h.disk.Get(store.Frozen.Key(id)) != nil {
 		s.freeze()
 	}
-	s.log = n.openLog(*s.committee, s.key, s.count.Height)
+	s.log = h.openLog(*s.committee, s.key, s.count.Height)
 	return s
 }
 
@@ -135,10 +135,6 @@ func (s *seat) step(from string, input any) {
 		return
 	}
 	switch m := input.(type) {
-	case *Stranger:
-		if s.allow(from, foundingCost) {
-			s.introduce(from)
-		}
 	case *Renewal:
 		if s.allow(from, foundingCost) {
 			s.renewal(member, m)

@@ -54,7 +54,7 @@ func (n *Notary) Status() Status {
 	for _, s := range n.seats {
 		seat := SeatStatus{
 			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.lags() == nil, Unfilled: s.unfilled,
-			Halted: s.fork.halted, Forked: s.dissenters(), LostKey: s.awaitsSuccessor(), Idle: s.idle(), Deserted: s.deserted() && !s.frozen,
+			Halted: s.fork.halted, Forked: s.dissenters(), LostKey: n.awaitsSuccessor(s), Idle: s.idle(), Deserted: s.deserted() && !s.frozen,
 			Height: s.count.Height, Payments: s.observer.Len(), Executed: s.executed, Aborted: s.aborted,
 		}
 		if s.winding != nil {

@@ -58,9 +58,9 @@ func (s *seat) sound() bool {
 }
 
 // awaitsSuccessor reports whether wallets still have nothing better than a committee with a lost key.
-func (s *seat) awaitsSuccessor() bool {
+func (n *Notary) awaitsSuccessor(s *seat) bool {
 	takesOver := func(next *seat) bool { return next.sound() && next.charter.Until > s.now }
-	return s.willing() && !s.sound() && !slices.ContainsFunc(s.seatsWith(s.committee), takesOver)
+	return s.willing() && !s.sound() && !slices.ContainsFunc(n.seatsWith(s.committee), takesOver)
 }
 
 // restless reports whether a committee would bring yet another key of a member that has had too many.
@@ -83,7 +83,7 @@ func (n *Notary) lackRoom(c *protocol.Committee) {
 		return
 	}
 	for _, s := range n.seatsWith(c) {
-		if s.awaitsSuccessor() && !s.successorRefused {
+		if n.awaitsSuccessor(s) && !s.successorRefused {
 			s.successorRefused = true
 			slog.Warn("a committee has a lost key, and there is no room for its successor: raise max_committees", "committee", s.id)
 		}

@@ -30,8 +30,8 @@ func renewed(c *protocol.Charter) bool {
 }
 
 // markUnfilled needs no sync: the store keeps writes in order, so it has no later block without this.
-func (n *Notary) markUnfilled(id protocol.CommitteeID) {
-	n.disk.Write(store.Change{Key: store.Unfilled.Key(id), Value: []byte{1}})
+func (h *host) markUnfilled(id protocol.CommitteeID) {
+	h.disk.Write(store.Change{Key: store.Unfilled.Key(id), Value: []byte{1}})
 }
 
 // markBeginning is for a notary that signs a founding when no member has the seat. To have signed is
@@ -41,8 +41,8 @@ func (n *Notary) markBeginning(id protocol.CommitteeID) {
 }
 
 // sawBeginning reports whether the store is older than the committee's log, and so has all that this member ever had of it.
-func (n *Notary) sawBeginning(id protocol.CommitteeID) bool {
-	return n.disk.Get(store.Beginnings.Key(id)) != nil
+func (h *host) sawBeginning(id protocol.CommitteeID) bool {
+	return h.disk.Get(store.Beginnings.Key(id)) != nil
 }
 
 // filled is for when the member has caught up.
@@ -69,7 +69,7 @@ func (s *seat) learnCharter(c *protocol.Charter) bool {
 	}
 	s.charter.Until, s.charter.Renewers = c.Until, c.Renewers
 	s.saveCharter()
-	s.announceCharters()
+	s.charterNews = true
 	return true
 }
 
