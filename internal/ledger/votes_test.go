@@ -314,3 +314,19 @@ func TestAReminderIsAnsweredOnceAndOnlyIfTheVerdictWasMissed(t *testing.T) {
 		}
 	}
 }
+
+// The others vote directly while one member straggles, so that it is listed. One that only leaves it to the carrier must not be.
+func TestAVoteThatCameOnlyInASealIsAsLateAsThat(t *testing.T) {
+	t.Parallel()
+	for _, late := range []time.Duration{10 * ms, 300 * ms} {
+		p := newPoll(t)
+		p.member("wallet").ok(p.payment)
+		p.vote(func(m *protocol.Votes) { m.Gathered = true }, 0, 1, 2)
+		p.pass(late)
+		r := p.leader().replica
+		r.leader.verdicts.Seals(p.now, r.directory.Member(p.nameOf(0)), p.gathered())
+		if roll := r.leader.verdicts.Settled(r.book.Awaiting(p.payment.Terms.ID())); roll == nil || (roll.Late[3]-late).Abs() > 10*ms {
+			t.Errorf("after %v the roll is %+v", late, roll)
+		}
+	}
+}

@@ -44,7 +44,7 @@ func (d *Desk) Seals(now protocol.Instant, from *config.Member, m *protocol.Seal
 			return
 		}
 		for _, p := range b.payments {
-			p.rolled = true // Every member has voted, whichever of them have also told us so themselves.
+			p.gathered = now
 		}
 		if verdicts := (&protocol.Verdicts{Seal: *seal, Leaves: b.leaves}); d.checker.Acceptances(now, from.Name, verdicts, b.root) == protocol.OK {
 			d.take(from, verdicts)
@@ -56,20 +56,21 @@ func (d *Desk) Seals(now protocol.Instant, from *config.Member, m *protocol.Seal
 type sealed struct {
 	root     protocol.Hash
 	leaves   []protocol.Leaf
-	payments []*payment // Those of them of which some member has spoken by itself.
+	payments []*payment
 }
 
 // sift finds those. It returns no leaves if there are none, or if the excerpt is malformed.
 func (d *Desk) sift(now protocol.Instant, from *config.Member, committee protocol.CommitteeID, e *protocol.Excerpt) (b sealed) {
 	root, leaves := e.Leaves()
 	kept := leaves[:0]
+	b.payments = make([]*payment, 0, len(leaves))
 	for some := range slices.Chunk(leaves, warm.Group) {
 		d.book.ExpectLeaves(some)
 		for i := range some {
 			if p := d.tally.awaited(some[i].Payment, committee); p == nil {
 				d.asker.NoteStrays(now, from.Name, committee, some[i:i+1])
-			} else if kept = append(kept, some[i]); p.heard() {
-				b.payments = append(b.payments, p)
+			} else {
+				kept, b.payments = append(kept, some[i]), append(b.payments, p)
 			}
 		}
 	}

@@ -56,6 +56,7 @@ type payment struct {
 	charged   string           // The ration that its last question came from, if any,
 	asked     protocol.Instant // and when.
 	reminders uint64           // The set of members that have sent one of it.
+	gathered  protocol.Instant // When a carrier brought every vote. Those that have not come by themselves were no later.
 	hearing
 	burden
 }
@@ -276,7 +277,7 @@ func (t *Tally) Settled(h *book.Held) (roll *Roll) {
 		return nil
 	}
 	if p.heard() {
-		roll = t.roll(p, math.MaxInt64)
+		roll = t.roll(p, cmp.Or(p.gathered, math.MaxInt64))
 	}
 	h.Progress, p.held, p.hearing = nil, nil, hearing{}
 	if !p.touched && len(t.spare) < mostSpare {
