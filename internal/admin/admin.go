@@ -87,6 +87,7 @@ func Serve(ctx context.Context, load func() (*config.Node, error), run runner) e
 			go s.reloadAt(hangups)
 			go s.watchStandby()
 			go s.watchShortages()
+			go s.announce()
 			if c.Connector != nil {
 				go s.treasury.Run(ctx)
 			}

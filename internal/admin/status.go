@@ -34,6 +34,7 @@ type Status struct {
 	Shortages    shortage.List `json:"shortages,omitempty"`     // What has run out, or is about to.
 	LogDropped   uint64        `json:"log_dropped,omitempty"`   // Lines that could not be written.
 	OtherRelease []string      `json:"other_release,omitempty"` // The peers that it cannot link with, for their version.
+	RefusedBy    []string      `json:"refused_by,omitempty"`    // The peers that do not take it for a member.
 
 	// A standby has none of these, and any other node has one.
 	Ledger    *ledger.Status    `json:"ledger,omitempty"`
@@ -65,6 +66,7 @@ func (s *server) status(ctx context.Context) (*Status, error) {
 	return inspect(ctx, s, func(now protocol.Instant, core node.Core) *Status {
 		status.Now, status.StandingBy = now.Time(), s.shell.Load().Waits()
 		status.OtherRelease = s.shell.Load().OtherRelease()
+		_, status.RefusedBy = s.shell.Load().Reception()
 		status.Shortages, status.LogDropped = s.shortages(now, core), stderr().dropped.Load()
 		if why := s.why(now, core); why != nil {
 			status.Ready, status.Unready = false, why.Error()
@@ -94,6 +96,11 @@ func (s *server) why(_ protocol.Instant, core node.Core) error {
 	why := core.(judge).Unready()
 	if duty, ok := s.shell.Load().Duty().(judge); ok && why == nil {
 		why = duty.Unready()
+	}
+	if met, peers := s.shell.Load().Reception(); len(peers) > 0 && why != nil {
+		why = fmt.Errorf("%w; %w", why, refusedBy(peers))
+	} else if len(peers) > 0 && !met { // One firm that shuns a member must not make it unready.
+		why = refusedBy(peers)
 	}
 	if peers := s.shell.Load().OtherRelease(); why != nil && len(peers) > 0 {
 		return fmt.Errorf("%w; %w", why, link.OtherReleaseError(peers))

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"net"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -110,10 +112,30 @@ func openCommand() *cobra.Command {
 }
 
 func (o *operator) keyOf(name string) (protocol.PublicKey, error) {
-	if member := o.config.Network.Member(name); member != nil {
-		return member.Identity(), nil
+	member := o.config.Network.Member(name)
+	if member == nil {
+		member = o.newcomer(name)
 	}
-	return protocol.PublicKey{}, refusal(protocol.NotFound, "the directory has no member %q", name)
+	if member == nil {
+		return protocol.PublicKey{}, refusal(protocol.NotFound, "the directory has no member %q: a new firm becomes known once its node has started", name)
+	}
+	return member.Identity(), nil
+}
+
+// newcomer asks the ledger about a firm that has joined since this machine last heard from it.
+func (o *operator) newcomer(name string) *config.Member {
+	ctx, cancel := context.WithTimeout(o.ctx, 5*time.Second)
+	defer cancel()
+	line := operating.NewLine(o.config, o.ledger)
+	release, err := line.Hold(ctx)
+	if err != nil {
+		return nil
+	}
+	defer release()
+	if _, _, err := line.Ask(ctx, new(protocol.GetStatus)); err != nil {
+		return nil
+	}
+	return line.Find(ctx, name)
 }
 
 func issueCommand() *cobra.Command {

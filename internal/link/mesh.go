@@ -68,8 +68,8 @@ type Mesh struct {
 	Stalls bool
 	// Now, if set before Listen or Send, is the clock by which messages are stamped as they are read.
 	Now func() protocol.Instant
-	// Introduce, if set before Listen or Send, is given a later entry that has come in a handshake. It returns once the directory has that.
-	Introduce func(context.Context, *protocol.Entry)
+	// Introduce, if set before Listen or Send, is given a later entry or a newcomer's papers that have come in a handshake. It returns once the directory has that.
+	Introduce func(context.Context, *protocol.Directory)
 
 	ctx       context.Context
 	lookUp    func(ctx context.Context, network, host string) ([]netip.Addr, error)
@@ -89,6 +89,7 @@ type Mesh struct {
 	watchdog  watchdog
 	driver
 	versions   versions
+	reception  reception
 	unsent     []*peer
 	overtaking []*peer    // Those with something for their second connections.
 	outgoing   wire.Value // The last message since a Flush,
@@ -160,7 +161,7 @@ func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directo
 	m.own.Store(own)
 	m.directory.Store(directory)
 	if self := directory.Holder(key.Public()); self != nil {
-		m.role = self.Role
+		m.role, m.reception.house = self.Role, houseOf(self.Name)
 		if self.Role == config.Notary {
 			m.events = make(chan Event, notaryEvents)
 		}

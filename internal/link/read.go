@@ -76,7 +76,10 @@ func (c *conn) split(b *batch, data []byte) (rest []byte, err error) {
 			m := message{value, headerSize + size + messageWeight + items*itemCost}
 			b.messages, b.weight = append(b.messages, m), b.weight+m.weight
 		}
-		c.heard = true
+		if !c.heard {
+			c.heard = true
+			c.mesh.reception.heard(c.peer)
+		}
 	}
 	return data, nil
 }

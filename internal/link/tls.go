@@ -62,11 +62,8 @@ func newCredentials(key protocol.PrivateKey, directory *config.Directory) (*cred
 func numberedCredentials(key protocol.PrivateKey, directory *config.Directory, serial *big.Int, subject pkix.Name) (*credentials, error) {
 	seed := key.Seed()
 	private := ed25519.NewKeyFromSeed(seed[:])
-	template := &x509.Certificate{SerialNumber: serial, Subject: subject}
 	entry := carried(key, directory)
-	if entry != nil {
-		template.ExtraExtensions = []pkix.Extension{{Id: entryExtension, Value: wire.Marshal(entry)}}
-	}
+	template := templateOf(serial, subject, entry)
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	return &credentials{&tls.Config{
 		MinVersion:                  tls.VersionTLS13,
@@ -77,6 +74,14 @@ func numberedCredentials(key protocol.PrivateKey, directory *config.Directory, s
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, newHandshakes(key), entry, serial, subject}, err
+}
+
+func templateOf(serial *big.Int, subject pkix.Name, entry *protocol.Entry) *x509.Certificate {
+	template := &x509.Certificate{SerialNumber: serial, Subject: subject}
+	if entry != nil {
+		template.ExtraExtensions = []pkix.Extension{{Id: entryExtension, Value: wire.Marshal(entry)}}
+	}
+	return template
 }
 
 // sameProcess reports whether two certificates of one key were made by one process, which makes another for each new entry.
@@ -122,6 +127,7 @@ func (m *Mesh) identify(ctx context.Context, state tls.ConnectionState) (*config
 	if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
 		if holder(m.directory.Load(), state.PeerCertificates[0], protocol.PublicKey(key)) == nil {
 			m.introduce(ctx, state.PeerCertificates[0], protocol.PublicKey(key))
+			m.admit(ctx, state.PeerCertificates[0], protocol.PublicKey(key))
 		}
 		if member := holder(m.directory.Load(), state.PeerCertificates[0], protocol.PublicKey(key)); member != nil {
 			return member, nil
@@ -135,7 +141,7 @@ func (m *Mesh) introduce(ctx context.Context, certificate *x509.Certificate, key
 	known, entry := m.directory.Load().Signed, new(protocol.Entry)
 	i := slices.IndexFunc(certificate.Extensions, func(e pkix.Extension) bool { return e.Id.Equal(entryExtension) })
 	if m.Introduce != nil && i >= 0 && wire.Unmarshal(certificate.Extensions[i].Value, entry) == nil && known.Introduces(entry, key) {
-		m.Introduce(ctx, entry)
+		m.Introduce(ctx, &protocol.Directory{Entries: []protocol.Entry{*entry}})
 	}
 }
 
@@ -241,6 +247,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 		}
 		c.meet(want, socket.ConnectionState().PeerCertificates[0])
 		if !c.second { // Nothing answers on that.
+			c.mesh.reception.shook(want.Name)
 			c.followName(want, socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), socket.ConnectionState().PeerCertificates[0])
 		}
 		c.serve(socket)
@@ -285,6 +292,9 @@ func (m *Mesh) call(ctx context.Context, want *config.Member, address, version s
 		shown = goOn(answerer)
 		if !shown {
 			return nil, context.Canceled
+		}
+		if version == Version && m.reception.doubts(want.Name) {
+			return own.presenting(m.directory.Load()), nil
 		}
 		return &own.Certificates[0], nil
 	}

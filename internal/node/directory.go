@@ -49,8 +49,11 @@ type Updates struct {
 	retry  protocol.Instant // After a write has failed.
 }
 
-// An Introduction is an entry that has come in a handshake, from a node with a new key.
-type Introduction struct{ Entry *protocol.Entry }
+// An Introduction is what has come in a handshake, from a node with a new key or of a new firm.
+type Introduction struct{ News *protocol.Directory }
+
+// Announce has a node ask some members for news, and so make itself known to them.
+type Announce struct{}
 
 // Remembered tells a core that a directory, which it has had in a Reload, is now on its disk.
 type Remembered struct{ Network *config.Directory }
@@ -88,7 +91,9 @@ func (u *Updates) Step(now protocol.Instant, from string, input any) {
 	case Reload:
 		u.reload(now, m)
 	case Introduction:
-		u.gossip.Take(now, "", &protocol.Directory{Entries: []protocol.Entry{*m.Entry}})
+		u.gossip.Take(now, "", m.News)
+	case Announce:
+		u.askSome(now)
 	case directoryBuilt:
 		u.building = false
 		took := min(int(now.Sub(m.began)/perMember), rebuildRate*int(longestRest/time.Second))
@@ -162,6 +167,12 @@ func (u *Updates) askAround(now protocol.Instant) {
 		u.knowsAll = u.config
 		return
 	}
+	u.askSome(now)
+	u.nextAsk = now.Add(askEvery)
+	u.out.WakeAt(u.nextAsk)
+}
+
+func (u *Updates) askSome(now protocol.Instant) {
 	members := u.config.Network.All()
 	for tried, asked := 0, 0; tried < len(members) && asked < askAtOnce; tried++ {
 		u.lastAsked = (u.lastAsked + 1) % len(members)
@@ -170,8 +181,6 @@ func (u *Updates) askAround(now protocol.Instant) {
 			asked++
 		}
 	}
-	u.nextAsk = now.Add(askEvery)
-	u.out.WakeAt(u.nextAsk)
 }
 
 // tellCovered waits until the core has all that gossip has brought.

@@ -112,8 +112,8 @@ func (o *operated) relink(now protocol.Instant, c *config.Node) {
 	o.mesh.SetKey(c.Key, deliver)
 }
 
-func (s *Shell) introduce(ctx context.Context, e *protocol.Entry) {
-	_ = s.visit(ctx, func(now protocol.Instant, o *operated) { o.Core.Step(now, "", Introduction{e}) }) // The peer will dial again.
+func (s *Shell) introduce(ctx context.Context, news *protocol.Directory) {
+	_ = s.visit(ctx, func(now protocol.Instant, o *operated) { o.Core.Step(now, "", Introduction{news}) }) // The peer will dial again.
 }
 
 func (o *operated) Step(now protocol.Instant, from string, input any) {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/relay/client"
@@ -24,6 +25,9 @@ import (
 
 // firstPause is how long a line keeps silent after it is first cut off, at least.
 const firstPause = 250 * time.Millisecond
+
+// newsTakes is how long the directory's news may take to come, once the ledger has answered.
+const newsTakes = 2 * time.Second
 
 // ErrSilent says that the ledger has not answered in time. It may yet carry out a command.
 var ErrSilent = errors.New("the ledger has not answered")
@@ -115,6 +119,18 @@ func (l *Line) Ask(ctx context.Context, request wire.Value) (*protocol.Reply, pr
 	}
 }
 
+// Find returns a member that this machine's directory lacks, or nil. It follows an Ask, whose links bring the directory's news.
+func (l *Line) Find(ctx context.Context, name string) *config.Member {
+	ctx, cancel := context.WithTimeout(ctx, newsTakes)
+	defer cancel()
+	for c := l.dial(); node.Sleep(ctx, 10*time.Millisecond); {
+		if heard := c.heard.Load(); heard != nil && heard.Member(name) != nil {
+			return heard.Member(name)
+		}
+	}
+	return nil
+}
+
 // dial returns the call that is under way, or begins one.
 func (l *Line) dial() *call {
 	l.mu.Lock()
@@ -142,6 +158,8 @@ type call struct {
 	out           node.Outbox
 	answered, cut map[string]bool // The replicas that have answered, and those of them whose links have ended since.
 
+	heard atomic.Pointer[config.Directory] // The latest that the replicas have brought.
+
 	shell  *node.Shell
 	life   context.Context
 	hangUp func()
@@ -159,6 +177,7 @@ func (c *call) Step(now protocol.Instant, from string, input any) {
 	case func(protocol.Instant):
 		m(now)
 	case node.Reload:
+		c.heard.Store(m.Config.Network)
 		c.Relist(m.Config.Network.Ledger(c.Ledger.ID))
 	case *protocol.Leading:
 		c.answered[from] = true

@@ -289,6 +289,9 @@ func order(ctx context.Context, wallet *client.Client, o client.Order, bring fun
 		o.MaxCost = cmp.Or(o.MaxCost, min(q.Cost+q.Cost/100, int64(protocol.MaxAmount)))
 	}
 	found, err := wallet.Account(ctx, o.Sender)
+	if err == nil && found.Standing != "active" { // What we brought could not be swept back.
+		return payment, refuse(protocol.AccountFrozen, "the treasury account %s is %s: ask its provider", o.Sender, found.Standing)
+	}
 	if short := cmp.Or(o.Send, o.MaxCost) - found.Available; err == nil && short > 0 {
 		err = bring(ctx, o.Sender, short)
 	}

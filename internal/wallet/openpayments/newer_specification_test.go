@@ -3,12 +3,9 @@ package openpayments_test
 import (
 	"strings"
 	"testing"
-
-	"example.com/relay/lab/bugs"
 )
 
 func TestWhatNewerClientsOfOpenPaymentsExpect(t *testing.T) {
-	bugs.Open(t, 3427, bugs.Always)
 	c := newApp(t)
 	public := c.fetch(c.bill(yen(100))).want(200)
 	for _, field := range []string{"id", "completed", "createdAt", "methods"} {
@@ -24,4 +21,5 @@ func TestWhatNewerClientsOfOpenPaymentsExpect(t *testing.T) {
 	if got := c.ask(c.a, quoting, object{"client": object{"walletAddress": c.address, "display": display}}); got.status != 200 {
 		t.Errorf("a client with a logo gets %d: %s", got.status, got.body)
 	}
+	c.ask(c.a, quoting, object{"user": display}).want(400) // Only the display is sure not to be kept.
 }

@@ -160,11 +160,14 @@ func (s *Server) Handler() func(w http.ResponseWriter, r *http.Request, source s
 	for pattern, h := range routes {
 		mux.Handle(pattern, forPages(serve(h)))
 	}
-	mux.Handle("OPTIONS /op/", forPages(preflight))
 	for pattern, h := range s.auth.ConsentRoutes() {
 		mux.Handle(pattern, serve(h))
 	}
 	return func(w http.ResponseWriter, r *http.Request, source string) {
+		if r.Method == http.MethodOptions { // As a route, it would match every path, and make each unknown one a 405.
+			forPages(preflight)(w, r)
+			return
+		}
 		mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, source)))
 	}
 }

@@ -93,18 +93,27 @@ func likeness(name string) string {
 	}, norm.NFKD.String(name))
 }
 
+// passesFor reports whether a likeness is ours, perhaps with some of its letters from another script, which may look the same.
+func passesFor(theirs, ours string) bool {
+	same := false
+	return theirs == ours || slices.EqualFunc([]rune(theirs), []rune(ours), func(a, b rune) bool {
+		same = same || a == b
+		return a == b || a > unicode.MaxASCII && b <= unicode.MaxASCII
+	}) && same
+}
+
 // Attach puts an originator in place of all that a customer's party data says under like names. It reports false if the two are too long together.
 func Attach(ordered, originator string) (data string, _ notes.Attachment, fits bool) {
 	if len(ordered)+len(originator) > protocol.MaxParties {
 		return "", notes.Attachment{}, false
 	}
-	merged, displaced, ours := membersOf(originator), members{}, map[string]bool{}
+	merged, displaced, ours := membersOf(originator), members{}, []string{}
 	attachment := notes.Attachment{Members: slices.Sorted(maps.Keys(merged))}
 	for name := range merged {
-		ours[likeness(name)] = true
+		ours = append(ours, likeness(name))
 	}
 	for name, value := range membersOf(ordered) {
-		if ours[likeness(name)] {
+		if like := likeness(name); slices.ContainsFunc(ours, func(our string) bool { return passesFor(like, our) }) {
 			displaced[name] = value
 		} else {
 			merged[name] = value

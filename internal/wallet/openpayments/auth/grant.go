@@ -138,6 +138,15 @@ type grantRequest struct {
 
 func readRequest(r *call.Request) (*grantRequest, error) {
 	in := new(grantRequest)
+	if len(r.Data) > call.MaxBody {
+		var shown struct {
+			Client struct{ Display json.RawMessage }
+		}
+		_ = json.Unmarshal(r.Data, &shown) // It then has no display.
+		if len(r.Data)-len(shown.Client.Display) > call.MaxBody {
+			return in, call.Invalid("the body must be at most %d bytes, apart from the client's display", call.MaxBody)
+		}
+	}
 	if err := call.DecodeOpen(r.Data, in); err != nil || in.AccessToken == nil {
 		return in, err
 	}

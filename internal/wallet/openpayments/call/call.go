@@ -21,6 +21,8 @@ import (
 const (
 	// MaxBody bounds a request's body, and so whatever a client has us keep.
 	MaxBody = 8 << 10
+	// maxGrantRequest leaves room for a client's logo, which is not kept.
+	maxGrantRequest = 8 * MaxBody
 	// Time is how long a request may take. The official client gives up after 5 s.
 	Time = 4 * time.Second
 
@@ -99,8 +101,12 @@ func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, source string, h Ha
 
 func (g *Gate) admit(r *Request, h Handler) (_ []byte, err error) {
 	_ = http.NewResponseController(r.Response).SetReadDeadline(time.Now().Add(2 * Time))
-	if r.Data, err = io.ReadAll(http.MaxBytesReader(r.Response, r.Body, MaxBody)); err != nil {
-		return nil, Invalid("the body must be at most %d bytes", MaxBody)
+	most := int64(MaxBody)
+	if r.URL.Path == "/op/auth" || r.URL.Path == "/op/auth/" {
+		most = maxGrantRequest
+	}
+	if r.Data, err = io.ReadAll(http.MaxBytesReader(r.Response, r.Body, most)); err != nil {
+		return nil, Invalid("the body must be at most %d bytes", most)
 	}
 	if !g.take(&g.requests, r.Source, 1) {
 		return nil, customer.Refuse(protocol.Busy, "too many requests are under way")

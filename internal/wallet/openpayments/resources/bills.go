@@ -154,7 +154,7 @@ func (s *Server) getBill(r *call.Request) (any, error) {
 	if auth.TokenOf(r) != "" {
 		return withMethods(get(s, r, records.Bills, LoadBill))
 	}
-	shown := call.Object{"authServer": s.site.URL("auth")}
+	shown := call.Object{"authServer": s.site.URL("auth"), "methods": []call.Object{}}
 	if b, err := LoadBill(s.rows.Peek(), r.PathValue("id")); err == nil && b.invoice(s.site.Now()).Due > 0 {
 		if err := s.awaitArrears(r.Context(), payee, b.Account(), b.ID); err != nil {
 			return nil, err
@@ -168,6 +168,10 @@ func (s *Server) getBill(r *call.Request) (any, error) {
 		invoice := b.invoice(s.site.Now())
 		invoice.Ledger = s.site.Ledger.ID
 		shown["receivedAmount"], shown["relay"] = s.site.Asset().Of(b.Received), invoice
+		whole := b.view(s.site)
+		for _, public := range []string{"id", "completed", "createdAt"} {
+			shown[public] = whole[public]
+		}
 		return nil
 	})
 }

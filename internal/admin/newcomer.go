@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+)
+
+const (
+	// announceEvery is long enough that a node which has business with other firms has met one by then.
+	announceEvery = 2 * time.Second
+	// lonelyAfter is when a node that has met no other firm first says so.
+	lonelyAfter = 10 * time.Second
+)
+
+// announce has a node call on other firms until one has answered, since a new notary would otherwise dial nobody. It logs what the node waits for.
+// A replica's firm is announced by its wallet.
+func (s *server) announce() {
+	for said := (time.Time{}); node.Sleep(s.ctx, announceEvery); {
+		shell, c := s.shell.Load(), s.config.Load()
+		met, refusing := shell.Reception()
+		lonely := !met && c.Self().Role != config.Replica && !shell.Waits() && c.Network.Signed != nil
+		if lonely {
+			_ = shell.Post(s.ctx, node.Announce{}) // There is another turn.
+		}
+		switch {
+		case time.Since(said) < remindEvery:
+			continue
+		case len(refusing) > 0:
+			slog.Warn("waiting to be admitted", "cause", refusedBy(refusing))
+		case lonely && time.Since(s.started) > lonelyAfter && hasOthers(c):
+			slog.Warn("waiting to reach another firm", "cause", "no other firm's node has answered: check that this machine can reach their addresses in the directory")
+		default:
+			continue
+		}
+		said = time.Now()
+	}
+}
+
+func hasOthers(c *config.Node) bool {
+	own, _, _ := strings.Cut(c.Name, "/")
+	for _, m := range c.Network.All() {
+		if house, _, _ := strings.Cut(m.Name, "/"); house != own && m.Address != "" {
+			return true
+		}
+	}
+	return false
+}
+
+func refusedBy(peers []string) error {
+	const named = 5
+	who := strings.Join(peers[:min(len(peers), named)], ", ")
+	if len(peers) > named {
+		who += fmt.Sprintf(" and %d more", len(peers)-named)
+	}
+	return fmt.Errorf("this node is refused by %s, though it presents its admission: "+
+		"ask the directory's keeper for its latest file, and whether it has expelled the firm or the key has been revoked", who)
+}
