@@ -196,7 +196,7 @@ func TestAFailoverAtTwoThirdsOfCapacityOnlyDelaysOrders(t *testing.T) {
 }
 
 func TestOrdersThatWaitOutAPauseOfTheirReceiverAreAllPaid(t *testing.T) {
-	bugs.Open(t, 3724, bugs.Always)
+	slow.Heavy(t)
 	r, steady, other := newRush(t, 0), flowOf(300), &traffic{from: "A", to: "B", perSecond: 50}
 	r.offer(4*time.Second, flowOf(300), other)
 	r.named["C/wallet"].pause()

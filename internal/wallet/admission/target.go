@@ -46,7 +46,7 @@ func (g *Gate[P]) target() time.Duration {
 	case g.refusing == 0:
 		return min(usual+calmQueue, mostTarget)
 	case g.surge(): // The wait of our own inputs comes off it, since incoming payments wait there too.
-		return max(min(usual+shortQueue, mostTarget)-2*time.Duration(g.lasting), Target/2)
+		return max(min(usual+shortQueue, mostTarget)-2*time.Duration(g.lasting), min(g.usualTook+noQueue, usual))
 	}
 	return min(usual+slowQueue, mostTarget)
 }

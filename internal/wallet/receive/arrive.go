@@ -24,7 +24,7 @@ func (r *Receiver) invited(from *market.Peer, m *protocol.Invite) {
 		r.answerInvite(from, m, refusal)
 	case m.Terms.Deadline <= r.now:
 		r.answerInvite(from, m, protocol.TooLittleTime)
-	case !r.rebuilt || r.home.Slow(r.now):
+	case !r.rebuilt || r.home.Stuck(r.now):
 		r.answerInvite(from, m, protocol.LedgerSlow)
 	case origin.backlogged(m.Terms.Committee, sender):
 		r.answerInvite(from, m, protocol.Unavailable)

@@ -252,7 +252,13 @@ func (c *Client) Slow(now protocol.Instant) bool {
 	if now < c.late || now.Sub(c.late) >= b.Worst() { // The first means that our clock was ahead, and the ledger was not late.
 		c.late = 0
 	}
-	return !c.live || c.late != 0 || c.Delay(now) > b.Worst()-b.Failover/2
+	return c.late != 0 || c.Stuck(now)
+}
+
+// Stuck is Slow without the memory, for a member that has no money at stake. What was late a moment ago may have been its own process.
+func (c *Client) Stuck(now protocol.Instant) bool {
+	b := c.Ledger.Bounds()
+	return !c.live || c.Delay(now) > b.Worst()-b.Failover/2
 }
 
 // Pending is the number of requests not yet answered.
