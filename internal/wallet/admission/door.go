@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // This file decides whether an order that finds no credit may wait for one. After a stall or a burst the line drains, and
 // to refuse would be needless. In a surge it does not, and every order that joined it would be late. So a line has room
@@ -16,7 +19,10 @@ const (
 	drainTime = 10 * time.Second
 	// A line that is too long must also have grown at so many reviews in a row. One burst is no surge.
 	growths = 3
-	// It must also be over patientRoom if the demand is usual and light, or if no payment has met a queue, so that the credits are growing.
+	// Callers that wait for their answers keep a surge's line from growing, and the rest of it waits with them. So a line
+	// that stands is also too long once orders have come faster than usual at so many more reviews than not.
+	presses = 4
+	// It must also be over patientRoom if no payment has met a queue, so that the credits are growing, and over twice that if the demand is light.
 	patientRoom = 512
 	// lightRate is a light demand, in orders a second. Twice that may wait for a stalled lane, beyond its usual demand.
 	lightRate = 64
@@ -46,9 +52,11 @@ type door struct {
 	waiting  int
 	room     float64
 	grown    int // At how many reviews in a row the line has.
+	pressed  int
 
 	asked  float64       // How many orders have come in the last askedMemory, taken or not.
-	before float64       // The usual demand when none was last being refused.
+	excess float64       // By how many times the rate of endings that was more, at the last review.
+	before float64       // The usual demand when none was last being refused or kept waiting.
 	age    time.Duration // For how long orders have come, up to usualMemory.
 	sums
 }
@@ -57,6 +65,7 @@ type door struct {
 type sums struct {
 	demand, rate float64 // The usual one, and that of endings.
 	unhindered   float64 // The usual demand of the lanes that have no line.
+	taken        int     // Since the review before.
 	line         int     // What waits, and no stall explains.
 	apart        int     // What waits for a stalled lane, or since one was.
 }
@@ -103,8 +112,8 @@ func (g *Gate[P]) Admit(sender, destination string, suspect bool, heldUp int) bo
 	if suspect {
 		ahead += g.suspects.len
 	}
-	short := shortFor(l.rate)
-	if l.slow { // Many lanes' short lines would make a long one.
+	short := shortFor(l.rate / (1 + g.excess)) // The faster that orders come, the sooner a free credit finds one.
+	if l.slow {                                // Many lanes' short lines would make a long one.
 		short = min(short, shortFor(g.rate)+1-max(g.waiting-g.apart, 0)+ahead)
 	}
 	// The last places are for those that have least under way.
@@ -161,9 +170,16 @@ func (g *Gate[P]) reviewDoor(gap, elapsed time.Duration, now sums) {
 	if g.grown++; now.line < max(g.line, 1) {
 		g.grown = 0
 	}
-	if g.asked /= 1 + float64(gap)/float64(askedMemory); g.refusing == 0 {
+	stands := now.line > 2*shortFor(now.rate)+leastRoom
+	if stands && float64(now.taken) > 1.5*g.before*gap.Seconds()+leastRoom && !g.unqueued() {
+		g.pressed = min(g.pressed+1, presses)
+	} else {
+		g.pressed -= cmp.Compare(g.pressed, 0)
+	}
+	if g.asked /= 1 + float64(gap)/float64(askedMemory); g.refusing == 0 && (!stands || g.age < askedMemory) {
 		g.before = now.demand
 	}
+	g.excess = max(g.asked/askedMemory.Seconds()/max(now.rate, 1)-1, 0)
 	burst := g.line < leastRoom/2 && now.line > patientRoom && g.refusing == 0
 	g.sums, g.refusing = now, fade(g.refusing, gap)
 	demand := func(d time.Duration) float64 { return float64(g.demand * d.Seconds()) }
@@ -171,7 +187,7 @@ func (g *Gate[P]) reviewDoor(gap, elapsed time.Duration, now sums) {
 	case g.starved(): // The usual demand cannot be carried.
 		g.room = max(min(g.room, full)-demand(gap), 0)
 	case gap > elapsed: // The wallet was paused or idle, and the orders of that time may yet come.
-		g.room = max(g.room, full+demand(gap))
+		g.room, g.pressed = max(g.room, full+demand(gap)), -2*presses
 	case burst:
 		g.room = max(g.room, full+float64(g.line))
 	case g.line < leastRoom/2 || g.age < grace:
@@ -179,9 +195,10 @@ func (g *Gate[P]) reviewDoor(gap, elapsed time.Duration, now sums) {
 	default:
 		g.room = max(g.room-demand(grace)*elapsed.Seconds()/drainTime.Seconds(), leastRoom)
 	}
-	patient := g.line <= patientRoom && (g.unqueued() || g.before < lightRate && !g.surge() && g.Lag() == 0)
+	light := g.asked/askedMemory.Seconds() < 2*lightRate && g.demand < lightRate*3/4 // To refuse so few would relieve nobody.
+	patient := g.line <= patientRoom && g.unqueued()
 	room := min(g.room, max(g.room-float64(g.unhindered*grace.Seconds()), 0)+patientRoom) // One lane cannot drain at the rate of all.
-	if float64(g.line) >= room && (g.starved() || g.grown >= growths && !patient) {
+	if g.pressed == presses && g.surge() || float64(g.line) >= room && (!light || g.line > 2*patientRoom) && (g.starved() || g.grown >= growths && !patient) {
 		g.refusing = refusalMemory
 	}
 }

@@ -277,3 +277,17 @@ func TestCreditsComeBackSoonAfterTroubleHasPassed(t *testing.T) {
 		t.Errorf("from 5 s afterwards, %v", &r.tally)
 	}
 }
+
+func TestASurgeIsRefusedThoughItsCallersWaitForTheirAnswers(t *testing.T) {
+	w, r := newTown(), &road{perSecond: 5000, fixed: quick, capacity: 10_000}
+	w.run(5*time.Second, r)
+	refused := 0
+	for range 1200 * time.Millisecond / townTick {
+		r.perSecond = min(50_000, max(4000-w.waiting, 0)*int(time.Second/townTick))
+		w.run(townTick, r)
+		refused += r.refused
+	}
+	if refused == 0 {
+		t.Errorf("none was refused, and %d wait", w.waiting)
+	}
+}

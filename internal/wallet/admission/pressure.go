@@ -91,6 +91,7 @@ func (g *Gate[P]) EndRound(now protocol.Instant) {
 	g.reviewTimes(now, elapsed)
 	var all sums
 	for _, l := range g.all {
+		all.taken += l.taken
 		g.reviewBacklog(l, gap, elapsed)
 		g.reviewCredits(now, l, gap)
 		all.add(&l.backlog, l.rate, l.stalled, g.hasHeadroom(l))
