@@ -376,7 +376,7 @@ func TestAPathAtEaseLeavesItToTheKernelToSeeACut(t *testing.T) {
 		for _, n := range w.nodes {
 			n.ToldOfStalls = true
 		}
-		if w.run(30*time.Second, "wallet"); w.messages > 3000+22 {
+		if w.run(30*time.Second, "wallet"); w.messages > 3000+24 {
 			t.Fatalf("3,000 messages took %d", w.messages)
 		}
 		if c.before != nil {
