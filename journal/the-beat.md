@@ -13,7 +13,7 @@ Each row is one audited run of 12 to 15 s with default settings, on ten cores of
 |---|---|---|---|---|---|---|
 | `meridian` at 10 million, with no beat | 13.4 | 9.6 | 1.55 | 2.82 | 5.5 | 334; 657 |
 | … with the beat alone | 9.1 | 8.8 | 0.94 | 2.48 | 4.3 | 444; 740 |
-| … with everything | TODO |
+| … with everything | 5.9 | 5.0 | 0.91 | 2.06 | 3.2 | 490; 720 once steady |
 | `ring-of-two` at 10 million, with the beat alone | 26.1 | 15.3 | 3.25 | 5.96 | 11.2 | It collapsed. |
 | … with everything | 8.6 | 9.1 | 1.80 | 2.67 | 4.4 | 523; 850 |
 
