@@ -43,7 +43,7 @@ The price is at the end: a payment is paid when its last hop has settled, which 
 
 | `meridian`, p50; p99 in ms | Follows the load | Set to 100 ms |
 |---|---|---|
-| Lone payments | 16; 58 | TODOLONE |
+| Lone payments | 16; 58 | About 400, as in the next row |
 | 2 million an hour, on 32 cores | 108; 167 | About 410; 650, as at any load |
 | 95 million, on 32 cores | 315; 561, as when set to 50 ms | 565; 1,017 |
 
@@ -60,8 +60,8 @@ A set beat costs less at a low rate, and has no ramp to get wrong. It suits an o
 | Answers wait two beats | `small`, 2.5 million | 8.4 packets, 2.37 ms; p99 600 ms | 7.3, 2.03 ms; 665 ms |
 | | `ring-of-two`, 6 million | 18.1 packets; p99 650 ms | 15.2; 725 ms |
 | 50 ms once batches are full | `meridian`, 95 million, 32 cores | 885 µs; p99 1,017 ms | 853 µs; 561 ms |
-| The kernel sees cuts, in place of pings | `meridian`, 10 million; the ring, 6 million | 0.46; 1.4 packets were pings | TODOPING |
-| A serving end probes its idle links seldom | An idle `meridian` | 16,700 TCP segments a second | TODOSEG |
+| The kernel sees cuts, in place of pings | `ring-of-two`, pings and their answers | 2,300 packets a second, at 6 million | 1,000, at 11 million |
+| A serving end probes its idle links seldom | An idle `meridian` | 16,700 TCP segments a second | 10,800 |
 
 ## What failed, and wrong guesses
 

@@ -53,4 +53,5 @@ A node that has been busy keeps its room through a lull, so a network that has b
 
 - **The first second is still late near the top rate.** The beat needs 0.1 to 0.3 s to reach everybody, and what is done unbatched until then must be made up from the CPU that is spare.
 - **A ninth of `national`'s links are still made under load,** and nearly all of them if wallets have standbys.
-- **An idle Meridian** TODOIDLE
+- **An idle Meridian takes 0.50 cores and 4.4 GB,** against marks of 0.4 and 4, and 0.73 and 4.8 before. Half of that CPU is replicas' ticks and heartbeats, at 14 wake-ups a second each, and every timeout of a ledger counts those ticks.
+  A connector has 8.3 MB, of which 2.2 are live, and no item has a fifteenth of that. Compiling the commands' patterns at first use saved 0.8 MB a process.

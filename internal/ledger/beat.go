@@ -116,6 +116,15 @@ func (l *leader) setBeat() {
 
 func (l *leader) entryBeat() protocol.Beat { return l.beat.OfEntries(l.ledger.Bounds()) }
 
+// nextBeat is that of the next entry. A starved leader lets one pass while its last is uncommitted, since more would only queue for the same cores and disks.
+func (l *leader) nextBeat() protocol.Instant {
+	beat := l.entryBeat()
+	if l.starved > 0 && len(l.proposals) > 0 {
+		return beat.Next(l.entered.Add(beat.Every) + 1)
+	}
+	return beat.Next(l.entered + 1)
+}
+
 // tellBeat is for a wallet that has begun to watch.
 func (l *leader) tellBeat(c *caller) {
 	if l.beat.Every > 0 {

@@ -110,3 +110,24 @@ func TestAStarvedLeaderTakesABeatUnasked(t *testing.T) {
 	c.pass(time.Duration(starvedTicks) * TickEvery)
 	want("once the strain has passed", false)
 }
+
+func TestAStarvedLeaderWithSlowCommitsLetsABeatPass(t *testing.T) {
+	t.Parallel()
+	for strain, want := range map[node.Strain]uint64{1: 30, starvedStrain: 15} {
+		c := withBeats(t, protocol.LongestBeat)
+		book, wallet := c.leader().replica.book, c.member("wallet")
+		c.round(c.leader(), "", strain)
+		c.ackDelay = 250 * ms
+		var before uint64
+		for i := range 500 {
+			if i == 200 {
+				before = book.History().Head().Index
+			}
+			wallet.do(&protocol.Transfer{Slot: slot("2", i), Payee: "carol", Amount: 1}, nil)
+			c.pass(10 * ms)
+		}
+		if got := book.History().Head().Index - before; got < want-2 || got > want+2 {
+			t.Errorf("under a strain of %v it made %d entries in 3 s, want %d", time.Duration(strain), got, want)
+		}
+	}
+}

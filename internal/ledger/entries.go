@@ -44,7 +44,7 @@ func (l *leader) mayPropose(now protocol.Instant) bool {
 	l.paced = min(max(l.paced, now), now.Add(entryBurst*gap))
 	at := l.paced.Add(-(entryBurst - 1) * gap)
 	if !l.intake.HasClaims() && l.entered <= now {
-		at = max(at, l.entryBeat().Next(l.entered+1))
+		at = max(at, l.nextBeat())
 	}
 	if at > now {
 		l.out.WakeAt(at)
