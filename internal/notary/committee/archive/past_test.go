@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/notary/closings/closing"
 	"example.com/relay/internal/notary/committee/archive"
+	"example.com/relay/internal/notary/committee/batch"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/protocol"
@@ -82,5 +84,37 @@ func TestAClosingIsBoundedThoughItsPaymentsShareADeadline(t *testing.T) {
 	a.Drop(pages, span.Until)
 	if _, err := draft.Sealed(nil).WriteTo(io.Discard); err == nil {
 		t.Error("it is written though its pages have gone")
+	}
+}
+
+// BenchmarkAClosing draws one of the largest size, from pages of batches of 32.
+func BenchmarkAClosing(b *testing.B) {
+	const payments = 1 << 17
+	a, number := archive.Open(memstore.New(), protocol.CommitteeID{1}), uint64(0)
+	for first := 0; first < payments; first += archive.MaxLines {
+		number++
+		p := &archive.Page{Number: number}
+		for i := first; i < first+archive.MaxLines; i += 32 {
+			part := batch.Part{Batch: batch.Batch{Receiver: protocol.PublicKey{1}.Key()}, Lines: batch.All(32)}
+			*(*protocol.Hash)(part.Batch.Signature[:]) = protocol.Digest("test", &i)
+			for line := i; line < i+32; line++ {
+				deadline := protocol.Instant(1 + 300*(line+line*line%1000))
+				part.Batch.Answers = append(part.Batch.Answers, batch.Answer{Deadline: deadline, Details: protocol.Digest("test", &line), Accept: true})
+			}
+			p.Batches = append(p.Batches, part)
+		}
+		a.File(p)
+	}
+	span := closing.Span{Until: archive.Edge(protocol.Instant(0).Add(time.Minute))}
+	b.ReportAllocs()
+	for b.Loop() {
+		a.Cut(span, payments)
+		draft, err := closing.Draw(new(protocol.Charter), span, 1, protocol.Hash{}, a.Executed(span, 0, number, payments))
+		if err != nil {
+			b.Fatal(err)
+		}
+		a.Floor(0, number, span.Until)
+		size, _ := draft.Sealed(nil).WriteTo(io.Discard)
+		b.ReportMetric(float64(size)/payments, "B/payment")
 	}
 }
