@@ -221,3 +221,15 @@ func (m *Market) Whole(c *protocol.Committee) bool {
 	up, _ := m.notariesUp()
 	return bits.OnesCount64(m.membersOf(c).Notaries&up) == len(c.Members)
 }
+
+// Near reports whether no member of a committee is known to be so far from us that a message's delay would matter.
+func (m *Market) Near(c *protocol.Committee) bool {
+	for i := range each(m.membersOf(c).Notaries) {
+		if p := m.notaries[i]; p != nil {
+			if roundTrip, _ := m.meter.RoundTrip(p.Name); roundTrip >= Worthwhile {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -98,3 +98,17 @@ func TestNoCommitteeIsFoundedForAMemberThatIsYetToBeMeasured(t *testing.T) {
 		t.Errorf("it founds %q", g.founded)
 	}
 }
+
+// To gather the votes of a committee that spans continents would add a crossing to every payment.
+func TestACommitteeIsNearOnlyIfAllItsMembersAre(t *testing.T) {
+	for place, near := range map[time.Duration]bool{5 * ms: true, 50 * ms: false} {
+		g := newGlobe(t)
+		g.place["n3"] = place
+		g.Busy()
+		g.survey()
+		g.charter("n0 n1 n2 n3")
+		if g.Near(&g.plan(protocol.Atomic, 100, 1e4).Charter.Committee) != near {
+			t.Errorf("with a member %v away, near is %v", place, !near)
+		}
+	}
+}

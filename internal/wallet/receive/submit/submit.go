@@ -109,7 +109,8 @@ func (d *Desk) send(now protocol.Instant, answers []protocol.Response, fast bool
 	committee := d.Committee(answers[0].Terms.Committee)
 	m := Sign(now, key, committee, answers)
 	m.Fast = fast && d.market.Whole(committee)
-	m.Gather = m.Fast && d.batches.beat.Every > 0 // A beat says that packets matter more than one message's delay.
+	// A beat says that packets matter more than one message's delay, but not if that is between continents.
+	m.Gather = m.Fast && d.batches.beat.Every > 0 && d.market.Near(committee)
 	for i := range committee.Members {
 		if member := d.config.Network.Identified(committee.Members[i].Identity); member != nil {
 			d.out.Send(member.Name, m)
