@@ -8,7 +8,7 @@
 
 **How it showed.** This is what [3721](3721-a-break-pays-the-next-holder.md) and [3741](3741-a-pooled-break-pays-the-next-holder.md) left. With no break listed yet, the closing was taken. To settle the break later pays whoever has the account then. The test shows the closing; the payment was not run.
 
-**The fix.** Once the halt has ended, no account is closed until every connector has finished and every other ledger's wallet has checked. The refusal names those that have not, and the operator can waive them. A wallet that joins later and never runs needs that waiver too.
+**The fix.** After a restore, no account is closed until every connector has finished and every other ledger's wallet has checked. The refusal names those that have not, and the operator can waive them. A wallet that joins later and never runs needs that waiver too.
 
-**What it does not cover.** A waiver accepts this risk, as it does others. A closing during the halt does not wait. The halt ends only when lost closings have been repeated, and two restored ledgers' wallets could each wait for the other's. What follows such a closing is [bug 3970](3970-a-closing-during-the-halt.md), and the guide says to let the members finish first.
-The ledger could instead remember each account that has been closed since its restore, and pay late breaks to the provider. That would cover both, and needs new state in the book and a command for pooled closings. It has not been built.
+**What it does not cover.** A waiver accepts this risk, as it does others. A closing during the halt did not wait at first, which was [bug 3970](3970-a-closing-during-the-halt.md).
+The ledger could instead remember each account that has been closed since its restore, and pay late breaks to the provider. That would cover a waiver too, and needs new state in the book and a command for pooled closings. It has not been built.

@@ -1,6 +1,6 @@
 # 3970. A break pays the next holder of an account that changed hands during a restore's halt
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a restore, a payment whose connector is waived, a sender's wallet that is down, and a closing before the provider ends the halt
 - Found by: an independent trial
@@ -12,6 +12,5 @@
 
 **Why it is not [limit 2597](2597-a-lost-reopening.md).** That limit takes a lost reopening, after which no node can tell whose a payment was, and each such payment is listed for the provider. Here no closing is lost, the payment is older than the restore and the closing younger, and nothing is listed.
 
-**What would fix it.** The ledger could remember each account that has been closed since its restore, and pay its late breaks to the provider. For a pooled account, the wallet could refuse to post a break's settlement to a holder who came after the restore.
-
-**What to do until then.** Close no account during the halt but those whose closings were lost. Before the operator settles a break, have the provider check that its payee has not changed hands since the backup.
+**The fix.** The exception is gone: every closing waits until the members have finished or are waived, as a lost one does too. That also makes a closing's list of the payments that were put back whole.
+Two restored ledgers can wait for each other, if each has a blocked break that only its provider's later steps unblock. The refusal names the wallet, and a waiver ends the wait. We chose that rare wait over new state in the book.

@@ -1137,6 +1137,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3802](3802-a-break-is-listed-after-the-closing.md) | A | An account can change hands before another ledger's wallet has listed the break that is owed to it | a review | fixed | `TestNoAccountIsClosedWhileABreakMayYetBeListedForIt` |
 | [3820](3820-a-swamped-receiver-is-left-idle.md) | E | A receiver's wallet that a surge has made the bottleneck is idle for a third of the time | the simulator | **open** | `TestASurgeIsCarriedAtTheReceiversCapacity` |
 | [3910](3910-a-restarted-wallet-keeps-its-ledger-shut.md) | D | A wallet that restarts during a restore keeps its ledger shut | the simulator | fixed | `TestAStartDoesNotWaitForARecordThatARestoredLedgerLacks` |
-| [3970](3970-a-closing-during-the-halt.md) | A | A break pays the next holder of an account that changed hands during a restore's halt | an independent trial | **open** | `TestABreakDoesNotPayTheHolderThatCameDuringTheHalt` |
+| [3970](3970-a-closing-during-the-halt.md) | A | A break pays the next holder of an account that changed hands during a restore's halt | an independent trial | fixed | `TestABreakDoesNotPayTheHolderThatCameDuringTheHalt` |
 
 <!-- lab/bugs/list ends here. -->

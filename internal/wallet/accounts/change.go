@@ -56,7 +56,7 @@ func (o *Office) Change(ctx context.Context, by string, c client.AccountChange) 
 	rows := o.rows.Peek()
 	halted := c.Action == client.Close && rows.Now() != 0 && halt.InForce(rows)
 	if halted { // A payment that is put back after the closing would count as the next holder's, and be listed nowhere.
-		if _, err := o.wallet.Reopened(ctx); err != nil {
+		if err := o.awaitChecks(ctx); err != nil {
 			return result, err
 		}
 	}

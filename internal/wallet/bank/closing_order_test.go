@@ -8,7 +8,7 @@ import (
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -116,7 +116,7 @@ func TestABreakOfAPooledAccountDoesNotPayItsNextHolder(t *testing.T) {
 
 // No closing is lost: the account changes hands after the restore, while the provider has yet to end the halt.
 func TestABreakDoesNotPayTheHolderThatCameDuringTheHalt(t *testing.T) {
-	bugs.Open(t, 3970, bugs.Always)
+	slow.Test(t)
 	l := newLettings(t)
 	l.loseGift("B/wallet")
 	l.Eventually("the ledger", func() bool { return l.breaks().Open })
