@@ -1086,7 +1086,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3414](3414-api-behind-nginx.md) | B | Behind nginx, events are held back, and a paid payment is read as `not_found` | an independent trial | fixed | `TestEveryKeyAndNameComesThroughAProxy` |
 | [3415](3415-slow-line-unreadies-a-wallet.md) | D | A line to the leader that is slow, within its bound, makes a wallet fail its health check | an independent trial | fixed | `TestReadinessFollowsTheLedgersBounds` |
 | [3416](3416-feed-stops-unnoticed.md) | E | A price feed stops, and its pair is withdrawn with no log line, metric or alert | an independent trial | fixed | `TestAConnectorShowsWhatItRunsOutOf` |
-| [3417](3417-nobody-can-fund-a-connector.md) | E | No customer can pay into a connector's account | an independent trial | **open** | `TestACustomerCanFundAConnector` |
+| [3417](3417-nobody-can-fund-a-connector.md) | E | No customer can pay into a connector's account | an independent trial | fixed | `TestACustomerCanFundAConnector` |
 | [3418](3418-a-line-of-totals-in-another-currency.md) | B | A payroll whose last line is "Total,500,USD" is paid in KES | an independent trial | fixed | `TestAPayrollIsNotPaidAgainstItsLineOfTotals` |
 | [3419](3419-a-wallets-clock-gives-a-final-refusal.md) | B | One wrong clock gives an order a final refusal, even if it repeats a paid one | an independent trial | fixed | `TestARepeatIsAnsweredWhateverItsWalletsClockSays` |
 | [3420](3420-the-console-misses-a-second-payment.md) | B | The console does not warn of a second, identical payment | an independent trial | fixed | `TestAnOrderLikeAnotherIsHeldBackAtEveryStageOfThatOne` |
@@ -1096,7 +1096,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3424](3424-wrong-clock-keeps-its-post.md) | E | An active wallet or connector whose clock is an hour wrong fails its payments, and its standby does not take over | an independent trial | fixed | `TestAStandbyTakesOverFromANodeWhoseClockIsWrong` |
 | [3425](3425-unread-streams-fill-memory.md) | E | Event streams that the provider does not read fill its wallet's memory | an independent trial | fixed | `TestTheProvidersUnreadStreamsShareOneBound` |
 | [3426](3426-one-deadline-is-refunded-late.md) | E | Many atomic payments with one deadline are refunded late | an independent trial | **open** | `TestManyPaymentsWithOneDeadlineAreRefundedInTime` |
-| [3427](3427-open-payments-has-moved-on.md) | E | Open Payments lacks what clients of its newer versions expect | an independent trial | **open** | `TestWhatNewerClientsOfOpenPaymentsExpect` |
+| [3427](3427-open-payments-has-moved-on.md) | E | Open Payments lacks what clients of its newer versions expect | an independent trial | fixed | `TestWhatNewerClientsOfOpenPaymentsExpect` |
 | [3428](3428-customer-pages-the-provider.md) | E | Any customer can make `RelayPaymentsFailing` page its provider | an independent trial | fixed | `TestNoCustomersOrderPagesTheProvider` |
 | [3429](3429-hops-are-printed-without-their-states.md) | E | `relay pay` and the demo print no hop's state if one ledger is slow | an independent trial | fixed | `TestOneSilentLedgerDoesNotHideTheOtherHops` |
 | [3430](3430-the-console-gives-no-reasons.md) | E | The console does not say why a payment waits or an amount is wrong, and hides a standby and most of its map | an independent trial | fixed | `internal/console/browser/run` |
@@ -1127,7 +1127,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3721](3721-a-break-pays-the-next-holder.md) | A | An account can be closed while a break is owed to it, and the break then pays its next holder | an independent trial | fixed | `TestAnAccountIsNotClosedWhileABreakMayBeOwedToIt` |
 | [3722](3722-a-thiefs-unrecorded-history.md) | C | A thief of a wallet's key can have its letters believed after the revocation | an independent trial | fixed | `TestAThiefsUnrecordedHistoryEndsAtTheRevocation` |
 | [3723](3723-a-rise-in-demand-is-refused.md) | E | A rise in demand that the network can carry is refused, if payments take half a second | an independent trial | fixed | `TestARiseInDemandThatMeetsNoQueueIsNotRefused` |
-| [3724](3724-orders-fail-after-a-long-pause.md) | E | After a receiver's wallet has been paused for most of their deadline, some orders fail that f2ee2c13 pays | an independent trial | **open** | `TestOrdersThatWaitOutAPauseOfTheirReceiverAreAllPaid` |
+| [3724](3724-orders-fail-after-a-long-pause.md) | E | After a receiver's wallet has been paused for most of their deadline, some orders fail that f2ee2c13 pays | an independent trial | fixed | `TestOrdersThatWaitOutAPauseOfTheirReceiverAreAllPaid` |
 | [3740](3740-closings-repeated-out-of-order.md) | A | Lost closings of a pooled account that are repeated out of order name the wrong holder for good | a review | fixed | `TestLostClosingsThatWereRepeatedOutOfOrderCanBeMended` |
 | [3741](3741-a-pooled-break-pays-the-next-holder.md) | A | A pooled account can be closed while a break is owed to it, and the break then pays its next holder | a review | fixed | `TestABreakOfAPooledAccountDoesNotPayItsNextHolder` |
 | [3742](3742-a-doubt-is-ended-before-the-signatures-are-read.md) | A | An escrow in doubt can be refunded while a starting wallet is still reading its signature from the disk | an independent trial | fixed | `TestNoDoubtIsEndedBeforeTheWalletHasReadItsSignatures` |
@@ -1137,6 +1137,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3802](3802-a-break-is-listed-after-the-closing.md) | A | An account can change hands before another ledger's wallet has listed the break that is owed to it | a review | fixed | `TestNoAccountIsClosedWhileABreakMayYetBeListedForIt` |
 | [3820](3820-a-swamped-receiver-is-left-idle.md) | E | A receiver's wallet that a surge has made the bottleneck is idle for a third of the time | the simulator | **open** | `TestASurgeIsCarriedAtTheReceiversCapacity` |
 | [3910](3910-a-restarted-wallet-keeps-its-ledger-shut.md) | D | A wallet that restarts during a restore keeps its ledger shut | the simulator | fixed | `TestAStartDoesNotWaitForARecordThatARestoredLedgerLacks` |
+| [3930](3930-a-bill-is-not-counted-after-its-key-is-lost.md) | B | A payment that a wallet accepted just before its key was lost for good is never counted in its bill | CI | fixed | `TestAPaymentThatALostWalletAcceptedIsCounted` |
 | [3970](3970-a-closing-during-the-halt.md) | A | A break pays the next holder of an account that changed hands during a restore's halt | an independent trial | fixed | `TestABreakDoesNotPayTheHolderThatCameDuringTheHalt` |
+| [3972](3972-a-payout-strands-money-in-a-frozen-treasury-account.md) | E | A payout strands money in a frozen treasury account | an independent trial | fixed | `TestNoMoneyIsBroughtToAFrozenTreasuryAccount` |
 
 <!-- lab/bugs/list ends here. -->
