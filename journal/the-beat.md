@@ -28,7 +28,7 @@ Each row is one audited run of 12 to 15 s with default settings, on ten cores of
 | To about 60 million | 100 ms | 100 ms |
 | More | 50 ms | 50 ms |
 
-**Why notaries choose.** No node's own rate will do. A hub at 2 million has 370 commands a second, and must not wait long. A small ledger at 10 million has 60, and such ledgers make most of the entries. Only a notary sees nearly every payment. A leader takes the middle one of the notaries' words, so one that has just woken from a pause changes nothing.
+**Why notaries choose.** No node's own rate will do. A hub at 2 million has 370 commands a second, and must not wait long. A small ledger at 10 million has 60, and such ledgers make most of the entries. Only a notary sees nearly every payment. A leader takes the middle one of the notaries' words, and needs three, so one that lies or has just woken from a pause changes nothing.
 
 **Why ledgers are out of step.** In step, a payment waits a whole beat at each hop, and all ledgers want the CPU at once. Out of step it waits half a beat. No choice of phases does better, since traffic goes both ways, and the two waits between a pair of ledgers add up to one beat.
 The price is at the end: a payment is paid when its last hop has settled, which takes 60 ms of a beat of 100. The p99 is about six and a half beats.

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +18,9 @@ import (
 const (
 	// distant is a round trip that leaves payments no time to spare. A ledger with such a peer keeps no beat until the network needs its longest.
 	distant = 50 * time.Millisecond
+
+	// leastAsking keeps a notary or two from slowing a quiet network's payments.
+	leastAsking = 3
 
 	// A sudden load may starve a network before any payment has reached its notaries, who then see no reason for a beat. So a leader
 	// that is under starvedStrain, and has lately had starvedCommands, takes one unasked and tells them. That lasts starvedTicks beyond its strain.
@@ -90,11 +92,24 @@ func (l *leader) tellStarved(notaries ...string) {
 	}
 }
 
-func (l *leader) setBeat() {
-	var asked time.Duration
-	if all := slices.Sorted(maps.Values(l.asked)); len(all) > 0 {
-		asked = all[len(all)/2]
+// askedBeat is the middle one of those that its committees' members ask for, if enough do. One that asks for none may only be idle.
+func (l *leader) askedBeat() time.Duration {
+	var asked []time.Duration
+	members := l.asker.Notaries()
+	for _, name := range members {
+		if l.asked[name] > 0 && l.directory.Is(name, config.Notary) {
+			asked = append(asked, l.asked[name])
+		}
 	}
+	if len(asked) == 0 || len(asked) < min(leastAsking, len(members)) {
+		return 0
+	}
+	slices.Sort(asked)
+	return asked[len(asked)/2]
+}
+
+func (l *leader) setBeat() {
+	asked := l.askedBeat()
 	if asked < protocol.LongestLedgerBeat && l.lister.Meter.Farthest() >= distant {
 		asked = 0
 	}

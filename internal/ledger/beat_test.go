@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,11 +10,16 @@ import (
 	"example.com/relay/protocol"
 )
 
+var longest = slices.Repeat([]time.Duration{protocol.LongestBeat}, 4)
+
 // withBeats returns a ledger with the usual bound on a commit, whose notaries have asked for some beats.
 func withBeats(t *testing.T, asked ...time.Duration) *cluster {
 	c := newCluster(t, 3, 0)
 	c.directory.Ledgers[0].CommitMS, c.options.ChunkBytes = 250, 0
-	c.up().pay(1)
+	for i := range 4 {
+		c.member(fmt.Sprint("n", i))
+	}
+	c.up().member("wallet").ok(ours.charter(c.now.Add(time.Hour)))
 	for i, every := range asked {
 		c.member(fmt.Sprint("n", i)).tell(c.leader(), &protocol.Beat{Every: every})
 	}
@@ -23,23 +29,23 @@ func withBeats(t *testing.T, asked ...time.Duration) *cluster {
 
 func TestALeaderMakesOneEntryInEachBeat(t *testing.T) {
 	t.Parallel()
-	c := withBeats(t, protocol.LongestBeat)
+	c := withBeats(t, longest...)
 	book, wallet := c.leader().replica.book, c.member("wallet")
-	before, longest := book.History().Head().Index, time.Duration(0)
+	before, waited := book.History().Head().Index, time.Duration(0)
 	for i := range 100 {
 		began := c.now
-		wallet.do(&protocol.Transfer{Slot: slot("2", i), Payee: "carol", Amount: 1}, func(*protocol.Reply) { longest = max(longest, c.now.Sub(began)) })
+		wallet.do(&protocol.Transfer{Slot: slot("2", i), Payee: "carol", Amount: 1}, func(*protocol.Reply) { waited = max(waited, c.now.Sub(began)) })
 		c.pass(10 * ms)
 	}
 	c.await("the transfers", time.Second, func() bool { return wallet.client.Pending() == 0 })
-	if entries := book.History().Head().Index - before; entries > 12 || longest > protocol.LongestLedgerBeat+10*ms {
-		t.Errorf("a second's transfers took %d entries, and one waited %v", entries, longest)
+	if entries := book.History().Head().Index - before; entries > 12 || waited > protocol.LongestLedgerBeat+10*ms {
+		t.Errorf("a second's transfers took %d entries, and one waited %v", entries, waited)
 	}
 }
 
 func TestAClaimDoesNotWaitForTheBeat(t *testing.T) {
 	t.Parallel()
-	c := withBeats(t, protocol.LongestBeat)
+	c := withBeats(t, longest...)
 	carol := c.member("carol")
 	carol.ok(&protocol.GetBalance{Account: "carol"})
 	for i := range 10 {
@@ -64,15 +70,14 @@ func TestWhoSetsALeadersBeat(t *testing.T) {
 		}
 	}
 	want("if one notary of three asks for more", 25*ms)
-	for _, name := range colluders {
+	for _, name := range append(colluders[:5:5], "n4") {
 		c.round(leader, name, &protocol.Beat{Every: time.Hour})
 	}
-	want("if connectors ask", 25*ms)
-	c.round(leader, "n1", node.Down{})
+	want("if connectors ask, and a notary that is on none of its committees", 25*ms)
+	c.round(leader, "n1", &protocol.Beat{Every: time.Hour})
+	want("if most ask for an hour", protocol.LongestBeat)
 	c.round(leader, "n2", node.Down{})
-	want("if the only notary asks for an hour", protocol.LongestBeat)
-	c.round(leader, "n0", node.Down{})
-	want("with no notary", 0)
+	want("if only two ask", 0)
 	set := c.node(leader)
 	set.Beat.Duration = 50 * ms
 	c.round(leader, "", node.Reload{Config: set})
@@ -84,7 +89,6 @@ func TestAStarvedLeaderTakesABeatUnasked(t *testing.T) {
 	c := withBeats(t)
 	wallet, notary := c.member("wallet"), c.member("n0")
 	wallet.watch(protocol.Watch{}, nil)
-	wallet.ok(ours.charter(c.now.Add(time.Hour)))
 	told := func() (every time.Duration) {
 		for _, input := range notary.heard {
 			if m, ok := input.(*protocol.Beat); ok {
@@ -114,7 +118,7 @@ func TestAStarvedLeaderTakesABeatUnasked(t *testing.T) {
 func TestAStarvedLeaderWithSlowCommitsLetsABeatPass(t *testing.T) {
 	t.Parallel()
 	for strain, want := range map[node.Strain]uint64{1: 30, starvedStrain: 15} {
-		c := withBeats(t, protocol.LongestBeat)
+		c := withBeats(t, longest...)
 		book, wallet := c.leader().replica.book, c.member("wallet")
 		c.round(c.leader(), "", strain)
 		c.ackDelay = 250 * ms
