@@ -23,7 +23,7 @@ All figures are single runs on eight cores of a machine whose other 24 were busy
 | `fresh`: the besieged that are paid | 47.6% | 83.0% |
 | `race`, `inflight` and `grief`, for 30 to 60 s | Not run | Passed |
 
-No connector lost a payment in any starved run or surge. **One was lost in a `flood`, twice,** and more escrows settled late there than before: [bug 3641](bugs/3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md).
+No connector lost a payment in any starved run or surge. **One was lost in a `flood`, twice,** for a cause that has since been fixed: [bug 3641](bugs/3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md).
 
 ## What each part gains by itself
 
@@ -61,14 +61,32 @@ The siege, the second line for prompt orders, and the accounts' shares stay. So 
 - **Reproducing the loss.** With wallets whose gate was taken out, `universal` on two cores had 52,000 orders open and paid 285 in 25 s, and no connector lost a payment. `ledger_slow` stops them after about a second's delay, long before a gap is used.
 - **Old and new side by side,** on four cores each, to share the noise. Meridian is starved on four cores, and both failed everything.
 
+## With the beat
+
+The beat made a payment take about 400 ms with no queue at all, and 50 ms more for each hop beyond three. Traces of every wallet's gate then showed five faults in the loop.
+Real runs are single, on ten cores whose speed changed by a third as the rest of the machine worked, and other gains landed between them. The model's and the simulator's figures are exact.
+
+| Change | Measured by | Without it | With it |
+|---|---|---|---|
+| **No longer target on a starved machine.** It grew to 2 s once payments were late, which let in more. | Meridian from a cold start, above its capacity: paid, and p99 | 49%, 13.3 s, at 22 million | 61%, 3.5 s, at 24 million |
+| **Each hop's beat is added to the target.** In a surge, long routes had a target under their least time. | A model of a route of six hops beside a surge: refused, of 10,000 | 7,276 | 0 |
+| **A lane that refuses paces its credits.** Payments that ended together began together, and the bottleneck idled while the convoy was elsewhere. | A simulated surge at a connector: within a second, in 10 s | 4,783 | 6,092, and 12,500 with the target 100 ms longer and cheaper messages |
+| **Credits return to the recent rate once payments are quick again.** They had grown by about 15% in each 800 ms. | A model of 2 s of trouble: refused in the fifth and sixth seconds after it, of 2,000 | 1,677 | 136 |
+| **A line that stands in a surge closes the door.** Callers with 32 batches open never let it grow, so the surge queued outside. The line is also shorter in a large surge. | `surge-five` on `corridor`: within a second, of the top rate; and the first two seconds' median | 91% at 45 million; 1.5 and 2.6 s | 98% at 60 million; 1.1 and 0.7 s |
+| A lane that was once slow sends one payment a second while orders wait | A model | Its order never left | It is paid |
+| A wallet that is ordered under 48 a second lets 1,024 wait | The outside check, on a starved machine | 365 needless refusals | See below |
+
+**A shorter queue carries more.** With a target of 650 ms in place of 800, the cold start above paid 79% and not 61%, in one pair of runs. Lateness makes work, and the beat fills the batches without any queue.
+We kept 750 ms for a full machine all the same: at 650 the models refuse a load that can be carried, after one slow second or on a route of 550 ms.
+
+**What failed.** A gain that added twice a lane's headroom to its target overshot, since the lane's time is known only a payment's time later. It did no better in any of six settings.
+Pacing by the rate of endings kept a lane that had stalled from ever growing, so it goes by the credits. On a way of 3 s it starves the lane, and is off there.
+Exempting every demand under 128 a second from refusals broke both models of forty wallets, most of which are that small.
+
 ## What is left
 
-Both modes at once on a starved machine ([3640](bugs/3640-a-starved-machine-pays-little-in-both-modes.md)), and a committee as the bottleneck ([1660](bugs/1660-a-committee-collapses-under-a-surge.md)), where 2,797 were paid against 2,872.
-Lanes are by destination, so a slow connector or committee that serves only some of a lane's payments shares that lane's credits until they are overtaken. Nothing here was run on 32 cores, on a disk, or on separate machines.
-
-The next steps for overload, in order:
-
-1. Trace [3641](bugs/3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md), keeping every run's node logs. Try bounding a starved leader's round by the wall clock, and holding orders back again while notaries are behind.
-2. Run the surges at twice and five times the top rate on 24 cores, and tighten their marks. With credits, nothing beyond twice has run on real processes, and the simulator passes four times.
-3. Warm the heaps before a node is ready. In the first trial that was worth a tenth of the top rate.
-4. `rush` pays 79.5% of its payroll on eight cores, and 68.5% at the commit before the credits. f2ee2c13 was not run there, so that may be a regression from elsewhere.
+- **A sending wallet's one thread.** On `corridor` at five times its top rate it took 0.84 cores, with a third of the machine idle or refusing. An order is refused only in the core, after it has been decoded.
+- **A receiver or a committee as the bottleneck:** bugs [3820](bugs/3820-a-swamped-receiver-is-left-idle.md) and [1660](bugs/1660-a-committee-collapses-under-a-surge.md). With only 500 payments under way, a slow notary's output grew fourfold, in leaves and in answers to ledgers' questions. No window cures that.
+- **Uneven refusals.** Busy wallets refuse a larger share than small ones, so flows that were balanced are so no longer. In two of three surges on the small network, hundreds of orders then waited for connectors' money, and recovery took 3.8 and 5.5 s. We did not confirm that cause.
+- Lanes are by destination, so a slow connector or committee that serves only some of a lane's payments shares that lane's credits until they are overtaken.
+- **The code is no shorter.** The longer target and the ledger's surcharge on probes went. `notary/behind.go`, the belts and the two rescues stay: notaries use the first to keep their log short, and nothing was run without the others.

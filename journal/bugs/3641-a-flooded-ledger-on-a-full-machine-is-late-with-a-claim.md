@@ -97,11 +97,12 @@ Followers are no more patient than before, so [bug 861](861-starved-failover.md)
 | | After | 0 | | 8 | 0 | 3.6 s |
 | `flood --seed 7 --seconds 150`, eight cores | Before, two runs | 5 and 4 | | | 1 and 1 | 13.7 and 9.2 s |
 | | After | 0 | | 0 | 0 | 17.8 s |
+| | After, with the beat and later credits | 0, and one [handover](../laggards.md) | | 0 | 0 | 2.4 s |
 
-These are single runs. The "after" runs pressed up to 256 claims, and not 16. A portion of at least an eighth, for rounds over 300 ms, did no better in one run.
+These are single runs. All but the last pressed up to 256 claims, and not 16. A portion of at least an eighth, for rounds over 300 ms, did no better in one run.
 
 **What remains.** With a twentieth of a core the slowest claim still took 3.5 s at the leader, and 99% took under 1.7 s. A third went on having a majority confirm the time, and most of the rest on the commit.
-Such a ledger is outside the bounds that it publishes, and its refunds are late: in the last run they were later than before. A claim that came with less than that to spare would still be lost, which is [bug 2406](2406-a-starved-connector-loses.md).
+Such a ledger is outside the bounds that it publishes, and its refunds are late. A claim that came with less than that to spare would still be lost, which is [bug 2406](2406-a-starved-connector-loses.md).
 Give a ledger's replicas processors that its peers cannot use. A ledger that cannot have them should publish a longer `commit` and `failover`.
 
 A new leader must not put off expiries to wait for claims: the time would come out of the previous connector's gap, as in [bug 2142](2142-a-hop-stamped-before-its-incoming-escrow.md).

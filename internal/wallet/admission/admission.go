@@ -113,7 +113,7 @@ func (g *Gate[P]) Rewind(by time.Duration) {
 	rewind(by, &g.warm, &g.fresh, &g.ended, &g.reviewed)
 	for _, l := range g.all {
 		rewindAll(&l.holders)
-		rewind(by, &l.entered, &l.ended)
+		rewind(by, &l.entered, &l.ended, &l.lined)
 	}
 }
 

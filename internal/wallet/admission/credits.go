@@ -43,6 +43,7 @@ type lane[P any] struct {
 	took, usualTook time.Duration // Moving averages of its payments' times: of the latest, and of those while it had no line.
 
 	entered, ended protocol.Instant // When a payment last took a credit, and when one last ended or the lane was last empty.
+	lined          protocol.Instant // When its line last began.
 	stalled        bool
 	slow           bool // The last to arrive took longer than the target.
 
@@ -68,7 +69,7 @@ func (g *Gate[P]) free(now protocol.Instant, l *lane[P]) int {
 		return max(spare-g.stalled, 0) / whole
 	}
 	borrowed := min(own, g.earned-g.used+g.stalled) + spare
-	if !l.slow || l.waiting > 0 && now.Sub(l.entered) > stallTime {
+	if !l.slow || l.waiting > 0 && now.Sub(max(l.entered, l.lined)) > stallTime {
 		own += whole
 	}
 	if l.refusing > 0 && l.distance < Target { // A long way has its convoys further apart than we remember.

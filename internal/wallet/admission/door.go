@@ -195,8 +195,8 @@ func (g *Gate[P]) reviewDoor(gap, elapsed time.Duration, now sums) {
 	default:
 		g.room = max(g.room-demand(grace)*elapsed.Seconds()/drainTime.Seconds(), leastRoom)
 	}
-	light := g.asked/askedMemory.Seconds() < 2*lightRate && g.demand < lightRate*3/4 // To refuse so few would relieve nobody.
-	patient := g.line <= patientRoom && g.unqueued()
+	light := g.asked/askedMemory.Seconds() < 2*lightRate && g.demand < lightRate*3/4      // To refuse so few would relieve nobody.
+	patient := g.line <= patientRoom && g.unqueued() && (g.Lag() == 0 || !g.surge())      // A full machine shows a queue sooner than payments do.
 	room := min(g.room, max(g.room-float64(g.unhindered*grace.Seconds()), 0)+patientRoom) // One lane cannot drain at the rate of all.
 	if g.pressed == presses && g.surge() || float64(g.line) >= room && (!light || g.line > 2*patientRoom) && (g.starved() || g.grown >= growths && !patient) {
 		g.refusing = refusalMemory

@@ -30,6 +30,9 @@ type lines[P any] struct {
 func (g *Gate[P]) Join(now protocol.Instant, p *Place[P]) {
 	g.Leave(p)
 	a, l := p.Account, p.lane
+	if l.waiting == 0 {
+		l.lined = now
+	}
 	g.count(p)
 	if p.joined = now; p.favoured {
 		l.favourites.push(p)
