@@ -74,7 +74,11 @@ Real runs are single, on ten cores whose speed changed by a third as the rest of
 | **Credits return to the recent rate once payments are quick again.** They had grown by about 15% in each 800 ms. | A model of 2 s of trouble: refused in the fifth and sixth seconds after it, of 2,000 | 1,677 | 136 |
 | **A line that stands in a surge closes the door.** Callers with 32 batches open never let it grow, so the surge queued outside. The line is also shorter in a large surge. | `surge-five` on `corridor`: within a second, of the top rate; and the first two seconds' median | 91% at 45 million; 1.5 and 2.6 s | 98% at 60 million; 1.1 and 0.7 s |
 | A lane that was once slow sends one payment a second while orders wait | A model | Its order never left | It is paid |
-| A wallet that is ordered under 48 a second lets 1,024 wait | The outside check, on a starved machine | 365 needless refusals | See below |
+| A wallet that is ordered under 48 a second lets 1,024 wait | The outside check, on a starved machine | 365 needless refusals, in CI | None, on three cores or on one |
+
+Two last changes have run only in the models and the simulator. On a full machine a surge no longer waits for 512 orders at each wallet: forty such lines held 10,000, and took two seconds to pay. And a sparse lane's extra payment waits for its order to have waited.
+Before them, `surge-five` on Meridian paid 111% of a top rate of 15 million within a second, and 85% of one of 18 million, in surges of 12 and 10 s. On 24 quiet cores `surge` paid 101% of 61 million, and was prompt again after 2.25 s.
+The starved workloads were not run again without the longer target. The simulator's starved connector and hub still pay over 15%, and lose nothing.
 
 **A shorter queue carries more.** With a target of 650 ms in place of 800, the cold start above paid 79% and not 61%, in one pair of runs. Lateness makes work, and the beat fills the batches without any queue.
 We kept 750 ms for a full machine all the same: at 650 the models refuse a load that can be carried, after one slow second or on a route of 550 ms.
@@ -85,8 +89,10 @@ Exempting every demand under 128 a second from refusals broke both models of for
 
 ## What is left
 
-- **A sending wallet's one thread.** On `corridor` at five times its top rate it took 0.84 cores, with a third of the machine idle or refusing. An order is refused only in the core, after it has been decoded.
+- **A sending wallet's one thread.** On `corridor` at five times its top rate it took 0.84 cores, and paid about 18,000 a second. An order is refused only in the core, after it has been decoded.
 - **A receiver or a committee as the bottleneck:** bugs [3820](bugs/3820-a-swamped-receiver-is-left-idle.md) and [1660](bugs/1660-a-committee-collapses-under-a-surge.md). With only 500 payments under way, a slow notary's output grew fourfold, in leaves and in answers to ledgers' questions. No window cures that.
+- **A frozen leader at peak.** `freeze` on the small network at 36 million paid 82% within 1.5 s, where 99% are wanted, and refused 1,312. The slowest lost as much time before their first lock as after it. In the simulator, where a new leader has time to spare, all meet the mark.
+- **A siege.** `fresh` paid 97.4% of the besieged, and 88.7% within a second, on ten full cores. `rush` passed.
 - **Uneven refusals.** Busy wallets refuse a larger share than small ones, so flows that were balanced are so no longer. In two of three surges on the small network, hundreds of orders then waited for connectors' money, and recovery took 3.8 and 5.5 s. We did not confirm that cause.
 - Lanes are by destination, so a slow connector or committee that serves only some of a lane's payments shares that lane's credits until they are overtaken.
 - **The code is no shorter.** The longer target and the ledger's surcharge on probes went. `notary/behind.go`, the belts and the two rescues stay: notaries use the first to keep their log short, and nothing was run without the others.

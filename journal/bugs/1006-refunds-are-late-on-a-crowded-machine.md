@@ -25,3 +25,5 @@ In the failed runs that were examined, a commit took 330 to 420 ms, or a new fil
 These runs had no faults, standbys or short horizon, and `TestMadeUpPaymentsDelayNobody` was not examined.
 
 **A way to fix it.** Not tried. An abort on which all members agree could take the fast path, which needs one sync of theirs. The check could record how long syncs take.
+
+**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.

@@ -19,3 +19,5 @@ The marks are 99%, 99% and 2 s. The audit named no loss of money. Those 11 were 
 One `timely_unpaid` was traced to a starved wallet that was deposed. Its payment was refunded on every hop, and both customers were told so.
 
 **What remains.** The best run since, at 300,000 an hour on 16 shared cores, paid 100%, then 88.5% within a second, with an outage of 3.5 s. Runs that were starved before the loss still collapse. It has not been run again on 32 quiet cores.
+
+**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.

@@ -17,3 +17,5 @@ Committing the room when the offer is first shown, so that the API could sign by
 So after any restart a stranger's unanswered offer would have the true payer's declined, which breaks the same promise with no overload. Each stranger's offer would also cost a write.
 
 There has been no time for a further attempt.
+
+**With credits that follow the beat.** Its test still fails. Only a replica's rounds are bounded by the clock.

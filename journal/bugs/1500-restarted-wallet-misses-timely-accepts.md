@@ -41,3 +41,5 @@ What is left is to read that one escrow ahead of the rest. That was not built. I
 
 **What remains.** In the last two runs no acceptance was lost that fell due as the wallets started. Of the 52, 49 fell due in the 0.4 s after a pause of every wallet, which the workload begins 0.9 s after their restart, and 3 later still.
 They were not traced. The wallets may still have been taking in the repeated orders, which would make it [bug 454](454-starved-automatic-receiver.md)'s kind. `meridian`'s network was not tried again.
+
+**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.

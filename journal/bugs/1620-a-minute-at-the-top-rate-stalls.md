@@ -18,3 +18,5 @@ The audit found no breach. [The journal](../three-times.md) has the runs.
 On another machine, which was otherwise idle, 3120fa87 carried 54 million for 45 s and then fell behind (seed 31954). It paid 98.9%, and 87.9% within a second, with no breach. That is when the traced stall began too, so suspect the disk still. Its latency was not recorded.
 
 A payment [now writes 24 KB](../bytes.md). With that, one audited minute passed at 54 million, and a write took 0.3 or 0.4 ms throughout.
+
+**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.

@@ -29,3 +29,5 @@ So questions are a small part of it, and neither change was kept: each would del
 By reading, a batch whose votes are late is decided by the log, whose leaves go out again with their acceptances. That fallback is what a fix must make cheaper or rarer, and we had no time for it.
 
 **With credits.** [They](../credits.md) did not close it: the test pays 2,797.
+
+**With credits that follow the beat.** The test pays 4,871, and 2,699 within a second. With only 500 payments under way, a member's leaves grew from 744 KB to 2,566 KB in 2 s, and it sent 1,709 KB of verdicts besides.

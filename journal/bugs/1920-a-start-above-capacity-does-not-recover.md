@@ -10,3 +10,5 @@
 `corridor` at 82 to 90 million paid 60 to 73%, and its median swung between 0.1 and 1.7 s. No audit found a breach. [The journal](../three-times.md#with-the-throttle) has the runs.
 
 **Cause.** [Counts showed five loops](../above-capacity.md) in which lateness made more work or needless refusals, and those are removed. This stays open until the run above has been repeated on a quiet machine.
+
+**With credits that follow the beat.** A start above capacity [collapsed](../credits.md#with-the-beat) while the credits' target grew on a strained machine, and that is gone. On ten cores such a start then paid 61% and not 49%. Its own test, on 32 cores, was not run.

@@ -19,3 +19,5 @@ All 300 orders were then paid in each of the four simulated sieges, and we calle
 **Cost.** Two changes of a map for each order that is taken while others wait. It was not timed.
 
 **With credits.** [They](../credits.md) replace the backlog by destination, and did not close it. On the first seed, 7 to 31 of the 300 orders are still refused, since a lane that is new has earned no credits.
+
+**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.

@@ -11,3 +11,5 @@
 **Cause.** Not proved. The wallet had taken over 7 s before the order ended, and its deadline had passed. Such an order waits up to 4 s for the last ledger's word, which leaves only a second for a starved wallet to see the refund and commit the void.
 
 **Since then.** Its test has been run once, on three cores, and passed. Nothing was changed for it, so it stays open.
+
+**With credits that follow the beat.** It showed once more, after 6 s, with the whole outside check on one core.

@@ -13,3 +13,5 @@
 **What was tried.** There has been no time to find the regression. To end such a siege altogether needs a fee for locking, which is a new feature: see [420](420-endless-new-accounts.md).
 
 **With credits.** [They](../credits.md) did not close it. On a busy machine 83.0% of the besieged were paid, against 47.6% before, and in a shorter run 98.7%.
+
+**With credits that follow the beat.** `fresh` paid 97.4% of the besieged, on ten full cores.

@@ -13,3 +13,5 @@ With all 470 nodes of `universal` on one core for 25 s, before that fix, 34 time
 The brief lets a verdict be late on a network that is slower than assumed, and no rule at the door can foresee that.
 
 **What was tried.** [A ration for the ledgers' repeated questions](../notaries-behind.md#what-failed) gained nothing that we could see. A starved notary's profile is flat.
+
+**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.

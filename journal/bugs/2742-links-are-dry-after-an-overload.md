@@ -12,3 +12,5 @@
 Wallets refuse unequal shares of their demand, so some links run dry. We did not trace the payments that were only slow.
 
 **What was tried.** Nothing yet. The mark has been left as it was first written.
+
+**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.

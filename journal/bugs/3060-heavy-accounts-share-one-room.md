@@ -22,3 +22,5 @@ The refused orders' keys stay free. The brief's 50,000 in flight are not at stak
 We did not keep it. It turns refusals into late refunds, and 160 accounts could then fill the 90,000 places that a connector has for their wallet, where it takes 288. It also only moves the bug, from two accounts to six.
 
 **Why the promise cannot hold for any number.** Eleven accounts with 8,448 each are more than those 90,000. Either the heavy ones are refused sooner, or a customer with one payment is.
+
+**With credits that follow the beat.** Nothing has changed, since this is a bound against hostile accounts.

@@ -12,3 +12,5 @@
 Every process that is awake gets an equal share, so the busiest wallet's rounds took up to 5 s.
 
 **What was tried.** More credits gained nothing. With a longer target and longer rests between rounds, one start paid 15.8%, but the rests did harm in a flood. Not yet tried: spacing blocks and ledgers' entries by the strain, and lending a wallet a second thread as a leader is lent one.
+
+**With credits that follow the beat.** The longer target is gone, since it made a late network later. The test was not run again.

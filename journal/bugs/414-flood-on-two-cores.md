@@ -18,3 +18,5 @@ A starved node also charges a sender at most 50 µs for an input, since it canno
 **What was tried.** [Pacing the log](../fixed-shares.md#two-cores-again), at a fixed rate and by strain. The first mended dust and not made-up payments, and would keep a large payer's refunds waiting for minutes. The second mended neither.
 
 **A way to fix it.** Charge every unvouched input, at every stage, to one budget of processor time that shrinks with the member's share of the machine.
+
+**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.

@@ -27,3 +27,5 @@ In a run of `ordeal.py`, the ledger's news was left waiting at the end of only 2
 **A way to fix it.** Not tried: refuse orders before reading them while incoming escrows are late. That would tell more quiet customers `busy`, which is [bug 209](209-starved-wallet-sheds-quiet-customers.md).
 
 There has been no time for a further attempt.
+
+**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.

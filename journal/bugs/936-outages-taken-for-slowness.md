@@ -23,3 +23,5 @@ On a simulated clock, an entry waited 6.2 s after four outages. It now waits und
 **Not chosen.** To leave out the time for which a quorum was silent would tell the two apart. But a member is silent while it syncs, too, so a committee with slow disks would never learn its tempo. A fixed cap on a height's first round would make every height of such a committee begin with rounds that fail.
 
 **Cost.** A committee that suddenly needs 8 s for a proposal takes three more steps, of f+1 rounds each, to learn that.
+
+**With credits that follow the beat.** Its test still fails, with waits of up to 4.3 s. Credits have no bearing on it.
