@@ -21,6 +21,7 @@ The wrapper is `node.Detours` (20dfa0c); [protocol.md](../docs/protocol.md#detou
 could already do anything to its ledger. Each pair finds its own route, so a hostile member steers only its own.
 
 - **Whoever sends, pings.** Only the sender knows that something is missing. The ping rides with the message, and an idle link is silent.
+  Since [the beat](the-beat.md), a path with no trouble and no universal escrow leaves that to TCP, and pings only a silent peer.
 - **The go-between keeps nothing** but each member's allowance. A gap, a restart or a lost message leaves a ping unanswered, and the
   same search repairs them all.
 - **A late answer is not a cut.** A route is left only when another has answered and one end has stopped hearing. At first once was

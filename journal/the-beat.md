@@ -13,9 +13,11 @@ Each row is one audited run of 12 to 15 s with default settings, on ten cores of
 |---|---|---|---|---|---|---|
 | `meridian` at 10 million, with no beat | 13.4 | 9.6 | 1.55 | 2.82 | 5.5 | 334; 657 |
 | … with the beat alone | 9.1 | 8.8 | 0.94 | 2.48 | 4.3 | 444; 740 |
-| … with everything | 5.9 | 5.0 | 0.91 | 2.06 | 3.2 | 490; 720 once steady |
+| … with everything | 5.9 | 5.0 | 0.91 | 2.06 | 3.2 | 677; 3,395† |
 | `ring-of-two` at 10 million, with the beat alone | 26.1 | 15.3 | 3.25 | 5.96 | 11.2 | It collapsed. |
 | … with everything | 8.6 | 9.1 | 1.80 | 2.67 | 4.4 | 523; 850 |
+
+† That run missed its marks: it was late from its second to its sixth second, while its host stole time, and we did not trace that. Its last three seconds had 490 and 740 ms.
 
 ## How long it is
 
@@ -43,9 +45,9 @@ The price is at the end: a payment is paid when its last hop has settled, which 
 
 | `meridian`, p50; p99 in ms | Follows the load | Set to 100 ms |
 |---|---|---|
-| Lone payments | 16; 58 | About 400, as in the next row |
-| 2 million an hour, on 32 cores | 108; 167 | About 410; 650, as at any load |
-| 95 million, on 32 cores | 315; 561, as when set to 50 ms | 565; 1,017 |
+| Lone payments | 16; 58 | Not measured |
+| 2 million an hour, on 32 cores | 108; 167 | 409; 631, on `small` |
+| 95 million, on 32 cores | 315; 561, measured with the 50 ms that it now chooses | 565; 1,017 |
 
 A set beat costs less at a low rate, and has no ramp to get wrong. It suits an operator who knows the load, and pays for cores rather than for delay.
 
@@ -63,6 +65,9 @@ A set beat costs less at a low rate, and has no ramp to get wrong. It suits an o
 | The kernel sees cuts, in place of pings | `ring-of-two`, pings and their answers | 2,300 packets a second, at 6 million | 1,000, at 11 million |
 | A serving end probes its idle links seldom | An idle `meridian` | 16,700 TCP segments a second | 10,800 |
 
+The last two rows have prices. A proxy that ends TCP hides a cut from the kernel, so behind one a cut takes up to 6 s to notice, and not 0.65. A link that carries universal payments still pings as before. `cuts` on `small` passed both ways, with a p99 of 895 ms against 1,469, in one noisy run each.
+And a connector or a notary keeps a dead wallet's idle link for two minutes.
+
 ## What failed, and wrong guesses
 
 - **The rate alone is a trap.** A starved network passes few payments, so the beat stayed short, which kept it starved. We then counted a notary's rate more under strain. That mended one machine of three cores, and `regional` at 30 million still collapsed, to 650 payments a second, where a set beat paid 97%.
@@ -74,8 +79,11 @@ A set beat costs less at a low rate, and has no ramp to get wrong. It suits an o
 
 ## What stands in the way
 
-- **The fixed cost.** At 100 ms a Meridian takes about 3.5 cores whatever it carries. A third of that is its replicas' entries: four packets, three syncs of the log and three of its witness, and about 15 wake-ups.
+- **The fixed cost.** At 100 ms a Meridian takes about 3.5 cores whatever it carries, if a payment's own cost is 0.8 ms. Each entry is five packets, three syncs of the log and three of its witness, and about 17 wake-ups.
+  So `regional` asks one disk for 9,600 syncs a second. At 30 million on 32 cores it was prompt for five seconds, tipped over with 18% of the time spent waiting for the disk, and did not recover.
+  A starved leader now lets a beat pass while it waits for a commit. In a test that halves its entries. With its data in memory, `ring-of-two` at 11 million on ten cores took 9 s to recover from 3 s without CPU, even before that.
 - **At 2 million a Meridian costs as much as at 10,** since a p99 of 250 ms allows a beat of only 25 ms.
 - **Universal payments gain little.** They pass no notary, so there is a beat only under strain, and every claim makes an entry.
 - **Distance turns the beat off** below 6 million, since `world` has no time to spare.
-- **Three things still decide when work leaves:** the beat, a crowded node's doze between rounds, and the holding of a connector's quiet news. The doze is all that batches universal payments.
+- **Three things still decide when work leaves:** the beat, a crowded node's doze between rounds, and the holding of a connector's quiet news. The doze is all that batches universal payments, so it stays.
+  Under the beat it may only add delay. Without it, and with a strained leader's gap at 40 ms and not 84, `small` at 38 million had a steady p50 and p99 of 220 and 335 ms against 275 and 440, for the same CPU. Its first second was worse, and the second pair of runs was spoiled by other work.

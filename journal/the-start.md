@@ -47,11 +47,11 @@ A node that has been busy keeps its room through a lull, so a network that has b
 ## Wrong guesses
 
 - We took the start on one Meridian for cold caches or first payments' extra steps. With CPU to spare and a set beat, its first second is no slower than the rest: p99 664 ms against 650.
-- We thought of cheaper handshakes. A third of one is the post-quantum key, which we keep.
+- We thought of cheaper handshakes. By our sum a third of one is the post-quantum key, which we keep.
 
 ## What stands in the way
 
 - **The first second is still late near the top rate.** The beat needs 0.1 to 0.3 s to reach everybody, and what is done unbatched until then must be made up from the CPU that is spare.
 - **A ninth of `national`'s links are still made under load,** and nearly all of them if wallets have standbys.
 - **An idle Meridian takes 0.50 cores and 4.4 GB,** against marks of 0.4 and 4, and 0.73 and 4.8 before. Half of that CPU is replicas' ticks and heartbeats, at 14 wake-ups a second each, and every timeout of a ledger counts those ticks.
-  A connector has 8.3 MB, of which 2.2 are live, and no item has a fifteenth of that. Compiling the commands' patterns at first use saved 0.8 MB a process.
+  A connector has 8.3 MB, of which 2.2 are live, and no item has a fifteenth of that. Compiling the commands' patterns at first use spared each process 1.4 MB of allocation as it starts.
