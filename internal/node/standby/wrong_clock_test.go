@@ -26,8 +26,10 @@ func TestAStandbyTakesOverFromANodeWhoseClockIsWrong(t *testing.T) {
 					}
 					return n.Wallet("A").Wait(ctx, o.Sender, o.Key)
 				}
+				paid := func() bool { p, _ := pay(); return p.State == client.Paid }
+				n.Eventually("the connector's nodes to meet", paid)
 				n.Stop(name + "/2") // So that the first is the active one.
-				n.Eventually("a payment", func() bool { p, _ := pay(); return p.State == client.Paid })
+				n.Eventually("a payment", paid)
 				n.Start(name + "/2")
 				n.Nodes[name].Ahead.Store(int64(ahead))
 				for began := time.Now(); ; time.Sleep(time.Second) {
