@@ -1,12 +1,14 @@
 # 2406. An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow
 
-- State: open
+- State: limit
 - Class: A
 - Takes: a stall, from outside the network, that is longer than the connector's gap, and that keeps the origin from claiming too
 - Found by: a review
+- Checked by: an independent review. It found that the argument at the end holds, and that the brief makes the same exception. It then read the fix of bug 3641, and its two full floods.
 - Tests: `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing`, `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap`, `TestAStarvedNetworkCostsNoConnectorAUniversalPayment`
 
-**Why it is not yet a limit.** An independent review found that the argument at the end holds for a stall from outside. It is a limit only once Relay's own load cannot bring the delay about, and [bug 3641](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) was such a case. That is fixed, but a flood beside a ledger that has a twentieth of a core still delays a claim by up to 3.5 s, of a gap of over 7. Whether that counts as Relay's own load awaits a review.
+**It is a limit only for a stall from outside.** A delay that Relay's own load brings about is a bug, as [3641](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) was. The evidence for that one's fix is only two full floods, in which no claim used half of its gap.
+In a harsher one, where the ledger's leader had a twentieth of a core, a claim still took up to 4.7 s of a gap of over 7.
 
 **How it showed.** This is item K6 of a review of 4ac16274, which read the journal and ran nothing. An honest connector loses universal payments when its machine or a ledger's is starved, up to half of an account by default.
 
