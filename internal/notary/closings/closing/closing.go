@@ -116,7 +116,7 @@ func after(deadline protocol.Instant) protocol.Rank {
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	encoder    = sync.OnceValue(func() *zstd.Encoder {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(maxBlock), zstd.WithEncoderCRC(false)))
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(maxBlock), zstd.WithEncoderCRC(false), zstd.WithNoEntropyCompression(true)))
 	})
 	decoder = sync.OnceValue(func() *zstd.Decoder {
 		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlock)))

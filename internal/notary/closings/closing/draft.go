@@ -18,7 +18,7 @@ type Draft struct {
 	Header
 	Statement protocol.Hash // What members sign.
 	// Any number of payments can share a deadline. If they come in several parts, the body is not kept, and is drawn again as it is written.
-	body   []byte
+	body   [][]byte
 	source Source
 }
 
@@ -35,7 +35,7 @@ func Draw(charter *protocol.Charter, span Span, height uint64, history protocol.
 	var err error
 	d.Blocks, err = drawBlocks(span, watched, func(data []byte) error {
 		if d.source == nil {
-			d.body = append(d.body, data...)
+			d.body = append(d.body, slices.Clone(data))
 		}
 		return nil
 	})
@@ -93,8 +93,13 @@ func (s *sealedDraft) WriteTo(w io.Writer) (size int64, err error) {
 	}
 	header := wire.Encode(&s.Header)
 	start := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(header))), checksum(header))
-	if err := write(slices.Concat(start, header, s.body)); err != nil || s.source == nil {
-		return size, err
+	for _, data := range append([][]byte{slices.Concat(start, header)}, s.body...) {
+		if err := write(data); err != nil {
+			return size, err
+		}
+	}
+	if s.source == nil {
+		return size, nil
 	}
 	blocks, err := drawBlocks(s.Span, s.source, write)
 	if err == nil && !slices.Equal(blocks, s.Blocks) {

@@ -64,7 +64,9 @@ func (a Archive) Executed(span closing.Span, floor, pages uint64, most int) clos
 		wanted := func(r protocol.Rank) bool {
 			return span.Has(r.Deadline) && r.Compare(above) > 0 && (!more || r.Compare(part[most-1].Rank) < 0)
 		}
-		err = a.eachExecuted(span, floor, pages, wanted, func(e closing.Executed) {
+		numbers, verdicts := a.pagesOf(span, floor, pages)
+		part = make([]closing.Executed, 0, min(verdicts, 2*most))
+		err = a.eachExecuted(span, numbers, wanted, func(e closing.Executed) {
 			if part = append(part, e); len(part) == 2*most {
 				sort()
 				part, more = slices.Delete(part, most, len(part)), true
@@ -75,15 +77,20 @@ func (a Archive) Executed(span closing.Span, floor, pages uint64, most int) clos
 	}
 }
 
-func (a Archive) eachExecuted(span closing.Span, floor, pages uint64, wanted func(protocol.Rank) bool, add func(closing.Executed)) error {
+// pagesOf returns, in order, those of the first pages that have verdicts in a span, and how many those are.
+func (a Archive) pagesOf(span closing.Span, floor, pages uint64) (_ []uint64, verdicts int) {
 	numbers := map[uint64]bool{}
-	a.walk(span, func(_ protocol.Instant, page uint64, _ int) bool {
+	a.walk(span, func(_ protocol.Instant, page uint64, payments int) bool {
 		if floor < page && page <= pages {
-			numbers[page] = true
+			numbers[page], verdicts = true, verdicts+payments
 		}
 		return true
 	})
-	for _, number := range slices.Sorted(maps.Keys(numbers)) {
+	return slices.Sorted(maps.Keys(numbers)), verdicts
+}
+
+func (a Archive) eachExecuted(span closing.Span, numbers []uint64, wanted func(protocol.Rank) bool, add func(closing.Executed)) error {
+	for _, number := range numbers {
 		p := load[Page](a.Row(number))
 		if p == nil {
 			return MissingPage(number)
@@ -98,7 +105,7 @@ func (a Archive) eachExecuted(span closing.Span, floor, pages uint64, wanted fun
 				if b := &part.Batch; b.Answers[line].Accept && span.Has(b.Answers[line].Deadline) {
 					b.Open(a.id)
 					if rank := (protocol.Rank{Deadline: b.Answers[line].Deadline, Payment: b.Verdicts()[line].Payment}); wanted(rank) {
-						add(closing.Executed{Rank: rank, Acceptance: *b.Proof(line)})
+						add(closing.Executed{Rank: rank, Acceptance: protocol.Proof{Path: b.Tree().Path(line), Signature: b.Signature}})
 					}
 				}
 			}
