@@ -228,8 +228,6 @@ func (p *Path[B]) Ready(now protocol.Instant) (sealed []*Batch[B], forgers []int
 		case p.open[b.Root] != b:
 		case now.Sub(b.Began) >= life:
 			p.close(b)
-		case b.quorate == 0 && now.Sub(b.Began) < life/2: // The log needs a quorum too, and the members may all be behind.
-			p.timers.Add(b.Began.Add(life/2), b)
 		default:
 			c.hurry, c.failed = true, now
 			p.timers.Add(b.Began.Add(life), b)

@@ -42,10 +42,7 @@ func TestNobodyWaitsForVotesWhileMostCallersFail(t *testing.T) {
 	p, now := newPath()
 	fail := func(first, callers int) {
 		for i := first; i < first+callers; i++ {
-			votes := *p.Vote(now, protocol.Hash{}, []*Batch[int]{{Root: protocol.Hash{byte(i)}, Caller: fmt.Sprint(i), Began: now}})
-			for votes.Member = 1; votes.Member < 3; votes.Member++ {
-				p.Hear(now, votes.Member, &votes)
-			}
+			p.Vote(now, protocol.Hash{}, []*Batch[int]{{Root: protocol.Hash{byte(i)}, Caller: fmt.Sprint(i), Began: now}})
 		}
 		now = now.Add(MostWait)
 		p.Ready(now)
@@ -61,17 +58,5 @@ func TestNobodyWaitsForVotesWhileMostCallersFail(t *testing.T) {
 	p.Ready(now.Add(life))
 	if p.Patience("other") == 0 {
 		t.Error("the hurry outlasts the failures")
-	}
-}
-
-// The log would need a quorum too, and would only add to their work.
-func TestABatchThatNoQuorumHasVotedForIsGivenLonger(t *testing.T) {
-	p, now := newPath()
-	p.Vote(now, protocol.Hash{}, []*Batch[int]{{Root: protocol.Hash{1}, Caller: "wallet", Began: now}})
-	if p.Ready(now.Add(MostWait)); p.Patience("wallet") == 0 {
-		t.Error("it hurries while all the others are behind")
-	}
-	if p.Ready(now.Add(life / 2)); p.Patience("wallet") != 0 {
-		t.Error("a wallet that hides its batches is still waited for")
 	}
 }
