@@ -89,7 +89,7 @@ func TestALateSealSparesTheLogWhatStillWaitsForIt(t *testing.T) {
 	m.tell(m.submit(late, true), m.names[1:]...)
 	m.run(450 * time.Millisecond) // They give up on n0, and queue their observations.
 	m.tell(m.submit(late, true), m.names[0])
-	m.run(20 * time.Millisecond)
+	m.run(protocol.LongestLedgerBeat/4 + 5*time.Millisecond) // One of its rounds, and a sync.
 	m.stalled = false
 	if m.run(time.Second); !sealed || published > 0 {
 		t.Errorf("sealed: %v; its observations were sent %d times", sealed, published)

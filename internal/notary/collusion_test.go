@@ -1,6 +1,7 @@
 package notary_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -183,11 +184,21 @@ func TestAWalletThatSplitsItsBatchesSpoilsNobodyElses(t *testing.T) {
 		l.run(100 * time.Millisecond)
 	}
 	l.run(2 * time.Second)
-	published := l.published()
-	s.crowd(1, "1m", "accept")
+	// The crook's own are still going to the log, in bursts.
+	s.do("payment", []string{"honest", "1m"})
+	published := 0
+	s.tamper = func(_, _ string, message wire.Value) wire.Value {
+		e, ok := message.(*tally.Entry)
+		if ok && slices.ContainsFunc(e.Said(), func(o tally.Observation) bool { return o.Details == s.named["honest"].Details }) {
+			published++
+		}
+		return message
+	}
+	s.do("accept", []string{"honest", "all"})
 	s.run(50 * time.Millisecond)
-	if s.expect(1, "execute by votes"); *published > 0 {
-		t.Errorf("%d observations went to the log", *published)
+	s.expect(1, "execute by votes")
+	if s.run(time.Second); published > 0 {
+		t.Errorf("its observations were sent %d times", published)
 	}
 }
 
