@@ -41,10 +41,16 @@ An echo that is read together with a handshake has no stamp, and that is common 
 A slow commit may be a slow disk or far replicas, so no stamp can take the load out. Under 30 ms it counts as nothing, and each change doubles the time over which the quickest is taken, up to 8 s. In a test, ten waves of load are listed at most five times.
 We first made even the first figure wait for a series. That broke the stories in which one payment teaches a wallet that a ledger is slow, and was dropped.
 
+A commit also does not rise to less than three beats, since a beat means load.
+
+## Listings that hold still
+
+A peer that a listing did not name was taken at the published bound, so each peer that linked made a new listing. In `regional` those of the start were still being passed on under load, at 2,300 a second. A node whose round trips are all zero now lists only that, once. We have no run that shows this change by itself.
+
 ## Committees
 
 In a ring each copy trusts its own ten notaries and the next copy's. The first seven of those twenty, in order of key, are nearly always a mixture that neither neighbour trusts. So each copy had a committee that served only itself, and founded two more under load.
-Members now come from the part of a club that other wallets trust too, which is the same ten for both neighbours. No committee is founded for speed while a member of the present one is unmeasured, since that is taken at its ledger's published bound.
+Members now come from the part of a club that other wallets trust too, which is the same ten for both neighbours. `regional` then has exactly four, where it had six after 14 s of load. No committee is founded for speed while a member of the present one is unmeasured, since that is taken at its ledger's published bound.
 
 ## What still grows with the square
 

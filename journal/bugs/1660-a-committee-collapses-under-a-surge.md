@@ -31,3 +31,5 @@ By reading, a batch whose votes are late is decided by the log, whose leaves go 
 **With credits.** [They](../credits.md) did not close it: the test pays 2,797.
 
 **With credits that follow the beat.** The test pays 4,871, and 2,699 within a second. With only 500 payments under way, a member's leaves grew from 744 KB to 2,566 KB in 2 s, and it sent 1,709 KB of verdicts besides.
+
+**With [gathered votes](../gathered-votes.md).** No batch falls back to the log any more, and the test pays 5,357, of which 2,990 within a second. It still fails, and the rest is not traced.
