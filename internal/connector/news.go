@@ -165,7 +165,7 @@ func (c *Connector) tell(a *account, r *reader, o *offer) {
 		r.swung = min(max(r.swung, c.now), c.now.Add(freeSwings*swingEvery)).Add(swingEvery)
 	}
 	if room.Share > 0 {
-		n.slack = min(n.slack, o.line.Any-room.Share/2)
+		n.slack = min(n.slack, o.line.Any-room.Share/2, o.line.Most-room.Share)
 	}
 	// The cap is told only while it is below the share.
 	if o.universal < room.Share && room.Capped == 0 || o.universal < room.Capped/2 {
@@ -190,7 +190,7 @@ func (r *reader) cut(o *offer) protocol.Room {
 	room, line := r.told, &o.line
 	room.Room = min(room.Room, roughly(o.free))
 	// Most wallets use little of their lines, and the limits leave room for one of their payments beyond them.
-	stale := func(told, line protocol.Amount) bool { return line < told-told/3 }
+	stale := func(told, right protocol.Amount) bool { return right < told-told/3 || line.Most < told }
 	if stale(room.Share, line.Any) || stale(room.Small, line.Light) || stale(room.Prompt, line.Prompt) || room.Room < r.told.Room ||
 		line.Light < room.Small && room.Small/8 < line.Held {
 		// What has begun to fall often goes on, so all are cut deep, but for one that the wallet needs.

@@ -156,3 +156,13 @@ func TestOnlyAWalletThatMeetsABriefPauseHearsOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLineOutlastsTheMoneyForIt(t *testing.T) {
+	d := deskWith(t, func(s *config.ConnectorSettings) { s.Limits.Off = true })
+	d.clock = d.clock.Add(idleGoodNewsEvery)
+	for ; d.balance > money/10; d.balance -= money / 500 {
+		if d.show("B"); d.told().Share > d.balance || d.told().Share < d.balance/4 {
+			t.Fatalf("it has %d, and the wallet believes %+v", d.balance, d.told())
+		}
+	}
+}

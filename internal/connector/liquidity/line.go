@@ -8,6 +8,8 @@ type Line struct {
 	Held protocol.Amount
 	// The limits for one more payment: of any size, of a light party, and prompt.
 	Any, Light, Prompt protocol.Amount
+	// Most is beyond those. One more payment that took the origin past it would be refused, even if nobody else held anything.
+	Most protocol.Amount
 }
 
 // overlap keeps one part in so many of the newcomers' limit out of the lines, for the payments that are on their way when those are cut.
@@ -40,6 +42,10 @@ func (p *Pool) Line(now protocol.Instant, origin string, free protocol.Amount) (
 	l.Any = min(limit(Brief, heavy), limit(Long, heavy))
 	l.Light = min(limit(Brief, light), limit(Long, light))
 	l.Prompt = max(l.Any, limit(Prompt, heavy))
+	if l.Most = l.Held + free; !p.limits.Off {
+		l.Most = l.Held + min(free, percent(p.freeFor(now, Brief, free), p.percentage(Newcomer)))
+	}
+	l.Most = max(l.Most, l.Any, l.Light, l.Prompt)
 	return l
 }
 
