@@ -36,6 +36,7 @@ A line counts what the wallet holds already. It is then a part of the account le
 - **That a late no is rare enough to punish.** One made the wallet ask that connector for 10 s, and ask everybody about that sender for 30 s. Busy senders are few, so 696 late noes caused 64,000 proposals. A connector now earns one excuse for every 32 payments that it carries.
 - **That lines need dividing among wallets.** Each is offered all the room that the others leave. A sixth of the limit is kept back for what is on its way when lines are cut.
 - **That a quiet corridor's room was that of the origin's bucket,** a 32nd of what is free. Its own limit fills first, so it is an eighth.
+- **That a line could be a third out of date for any connector.** With its limits off, that is more than it has. Three of 300 simulated markets quoted a payment that then failed. A line is now cut as soon as one payment within it could be refused.
 
 ## News of room
 
@@ -54,6 +55,8 @@ A wallet used to ask any connector that had shown no life for 0.8 s, which on a 
 
 A connector also refused an unasked escrow while either ledger was slow. For an atomic one that protected nothing, and the refusal had to wait for a `Void` on the same ledger. It now carries those, and still refuses proposals, early locks and universal payments.
 
+When `regional` collapsed on 32 cores, `Room` was its commonest packet, at 18,700 a second. We take that to be ledgers that were slow by fits, with each fit told twice to every user of the account. A wallet now hears of a short pause only if one of its payments meets it, and does not ask a paused connector again for 2 s. That change was not measured by itself.
+
 ## Griefers
 
 `grief` passed at 2 million an hour, with 99.4% of honest payments paid in the worst 10 s. `fresh` was run three times for 30 s, on ten shared cores:
@@ -64,4 +67,13 @@ A connector also refused an unasked escrow while either ledger was slow. For an 
 | With lines, and a log of every decision | 97.4%, which fails | 93.9%, which fails |
 | With lines | 99.7% | 97.0% |
 
+In the simulator's siege of a connector that is short of CPU, two of three further seeds had 1 or 2 of 300 honest orders refused at the wallet's door, where none were before.
+
 A griefer's small payments go unasked up to 33% of an account, where they went to 13 to 26%. The connector's own limits are unchanged.
+
+## What stands in the way
+
+Money is held for as long as a payment takes. So when payments take three times as long, lines fill and wallets ask again: `meridian` at 110 million, with one ledger far behind, had 0.58 packets of `Propose` a payment. Two changes were written and pass the simulator, but were never measured, and so were left out:
+
+- When every connector is past two thirds of its line, take the last of another line before asking the cheapest.
+- After a no for want of room, ask only the connectors that are in doubt, and not the whole route.

@@ -9,6 +9,8 @@
 **How it shows.** `lost-machines --on national` was started once, at fc7a29c5. Over four minutes later every machine was full, with no payments, and the driver had given up on the first wallet's API.
 Connectors took some 50 cores, replicas 40 and the tunnels 37. Ledgers lost their leaders, and standbys took over. One machine had 59,000 connections, and had dialled 525,000.
 
-**The cause** is not known. Without standbys, the same network is ready within a minute or so. So many connections suggest that waiting nodes link to far more peers than they use.
+**Cause.** Each waiting connector linked to every replica of every ledger, and each node that took over dialled every wallet.
 
-Its test needs a machine of 240 cores, and has not been run.
+**The fix.** A waiting node now [watches only its firm's ledgers](../standbys-watch-their-own.md), and a first start greets nobody. `ring-of-two` with standbys, which was not ready in 100 s on ten cores, now is in 37 s.
+
+It stays open until its test has passed. That needs 240 cores.
