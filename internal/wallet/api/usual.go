@@ -10,7 +10,7 @@ import (
 	"example.com/relay/client"
 )
 
-// decodeUsual reads an order or a batch that has only the usual fields, no escapes and plain numbers, at a fifth of the
+// decodeUsual reads an order or a batch that has only the usual fields, no escapes and plain numbers, at a third of the
 // decoder's cost. It reports false for any other body, good or bad, and has then changed nothing.
 func decodeUsual(body []byte, into any) bool {
 	s := scanner{text: body}

@@ -233,7 +233,7 @@ func (s *search) best(club *route.Club, committees []running) *Plan {
 	if s.mode == protocol.Universal {
 		q.Urgency *= 2 // Each delay comes again on the way back.
 	}
-	for tries := 0; tries < 3 && cheapest != nil && r.Delay > 0 && q.Urgency > 0; tries++ {
+	for tries := 0; tries < 3 && cheapest != nil && r.Delay > r.Least && q.Urgency > 0; tries++ {
 		switch quick := graph.Cheapest(q); {
 		case quick == nil, quick.Cost() > s.order.MaxCost:
 		case slices.Equal(quick.Edges, r.Edges):

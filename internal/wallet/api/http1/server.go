@@ -1,4 +1,4 @@
-// Package http1 serves the usual HTTP/1.1 request for a third of what net/http spends on it. It starts no goroutine
+// Package http1 serves the usual HTTP/1.1 request for half of what net/http spends on it. It starts no goroutine
 // and sets no deadline for a request that is soon answered, and sends an answer, or a part of a stream, in one write.
 //
 // It understands only requests that can be read in one way: see parse. At the first that is any other, it gives the connection

@@ -195,6 +195,7 @@ type Route[C any] struct {
 	Amounts []protocol.Amount
 	Club    Club
 	Delay   time.Duration // The sum of the edges', with their charges.
+	Least   time.Duration // No route between the same ledgers has a lower Delay.
 }
 
 // Cost is what the sender pays.
@@ -255,7 +256,7 @@ func (g *Graph[C]) search(q *Query[C]) *Route[C] {
 	if best < 0 {
 		return nil
 	}
-	*kept = g.route(best, *kept)
+	*kept = g.route(best, *kept, g.floors.within[q.MaxHops-1][to].delay)
 	return *kept
 }
 
@@ -304,7 +305,7 @@ func (q *Query[C]) scoreOf(edges []*Edge[C]) float64 {
 }
 
 // route returns a label's way. It shares what it can with an earlier route, which may be nil.
-func (g *Graph[C]) route(best int, earlier *Route[C]) *Route[C] {
+func (g *Graph[C]) route(best int, earlier *Route[C], least time.Duration) *Route[C] {
 	first := &g.labels[best]
 	edges, amounts := make([]*Edge[C], 0, protocol.MaxHops), make([]protocol.Amount, 0, protocol.MaxHops)
 	for l := first; l.edge != nil; l = &g.labels[l.next] {
@@ -312,14 +313,14 @@ func (g *Graph[C]) route(best int, earlier *Route[C]) *Route[C] {
 	}
 	amounts = append(amounts, g.labels[0].cost)
 	same := earlier != nil && slices.Equal(edges, earlier.Edges)
-	if same && first.club == earlier.Club && first.delay == earlier.Delay && slices.Equal(amounts, earlier.Amounts) {
+	if same && first.club == earlier.Club && first.delay == earlier.Delay && least == earlier.Least && slices.Equal(amounts, earlier.Amounts) {
 		return earlier
 	}
 	r := new(struct {
 		Route[C]
 		amounts [protocol.MaxHops]protocol.Amount
 	})
-	r.Amounts, r.Club, r.Delay = append(r.amounts[:0], amounts...), first.club, first.delay
+	r.Amounts, r.Club, r.Delay, r.Least = append(r.amounts[:0], amounts...), first.club, first.delay, least
 	if same {
 		r.Edges = earlier.Edges
 	} else {
