@@ -10,10 +10,6 @@ import (
 // earlyShare is the part of a beat by which what was held for it leaves early, so as to be in time.
 const earlyShare = 6
 
-// With ampleCompany in its lane's window, a command leaves at once. The ledger makes a full entry without waiting for its beat,
-// and to hold more would bound our rate to a window for each beat.
-const ampleCompany = window / 4
-
 // Beat is the time between the ledger's entries, or zero if it makes them at once or has not said. It tells only its wallet.
 func (c *Client) Beat() time.Duration { return c.beat.OfEntries(c.Ledger.Bounds()).Every }
 
@@ -35,9 +31,7 @@ func (d Departures) Wait(now protocol.Instant) time.Duration {
 func (c *Client) mayWait(body wire.Value) time.Duration {
 	switch body.(type) {
 	case *protocol.Prepare, *protocol.Receive, *protocol.Write:
-		if c.lanes[commands].sent < ampleCompany {
-			return c.Departures().Wait(c.now)
-		}
+		return c.Departures().Wait(c.now)
 	}
 	return 0
 }

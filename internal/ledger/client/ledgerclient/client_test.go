@@ -202,18 +202,3 @@ func TestReadsOfTheArchiveNeitherMakeALedgerSlowNorHoldUpOtherReads(t *testing.T
 		t.Errorf("the ledger is taken to be %v late", delay)
 	}
 }
-
-func TestCommandsWaitForTheBeatOnlyWhileTheyAreFew(t *testing.T) {
-	var out node.Outbox
-	c := New(&config.Ledger{Replicas: []string{"L/0"}, CommitMS: 1000}, &out)
-	c.Step(1, "L/0", &protocol.Leading{Term: 1})
-	c.Step(1, "L/0", &protocol.Beat{Every: 100 * time.Millisecond})
-	c.Ready(1)
-	out.Take()
-	for range window / 2 >> 11 {
-		c.Do(1, &protocol.Prepare{Note: make([]byte, 1<<10)}, nil)
-	}
-	if sent := out.Take().Send; sent[0].Wait == 0 || sent[len(sent)-1].Wait != 0 {
-		t.Errorf("the first may wait %v, and the last %v", sent[0].Wait, sent[len(sent)-1].Wait)
-	}
-}
