@@ -17,3 +17,16 @@ So the aim is met for every search but an account's first deep one after a start
 
 ## Timings
 
+`go test ./lab/interfaces -bench Firms -timeout 0 -args -payments 1000000` has one account receive every payment, on real processes. These are means of three calls on two cores, which other work shared. That work was heaviest during the first search, so its time is only an upper bound.
+
+| With a million payments | Takes |
+|---|---|
+| **The first search that reaches the oldest payment** | **227 s** |
+| After that, a search by ID, of the oldest or the latest | 1 to 2 ms |
+| The first page of a filter by date, amount or counterparty | 6 to 7 ms |
+| `relay find`, with the start of its process | 34 ms |
+| A trial balance of the present, with 1,000 accounts | 40 ms |
+| A trial balance from before all the payments | 28 s |
+| The operator's statement of that account | 52 s |
+
+With a thousand payments, each of these took under 0.4 s. The first search reads one page at a time, and a filter by date does not skip to its date. Those are the two things to change next.
