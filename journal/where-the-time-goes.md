@@ -47,3 +47,4 @@ The latency is for 4.5 hops locked one after another, with the 2 ms round trip b
 Each was written before its machines were borrowed.
 
 1. With credits at the door and no beat, what does `national` pay when it is offered its target on 320 cores? Are the machines computing, sending, on their disks or waiting, and which phase is late? Its processes do not fit on one machine. This took 33 core-hours.
+2. With the beat, lines of credit, few committees and gathered votes, does `national` pass at its target on the same 320 cores? `regional` at 30 million fills one machine of 32 cores and its one disk, so that cannot say.
