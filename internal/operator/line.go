@@ -60,10 +60,14 @@ func (l *Line) Hold(ctx context.Context) (release func(), err error) {
 	busy := refuse(protocol.Busy, "another command is still using the key of %s, so this one was not sent", l.config.Name)
 	select {
 	case l.gate <- struct{}{}:
-		defer func() { <-l.gate }()
-	case <-ctx.Done():
-		return nil, busy
+	default: // A caller whose time has already run out is told of another only if there is one.
+		select {
+		case l.gate <- struct{}{}:
+		case <-ctx.Done():
+			return nil, busy
+		}
 	}
+	defer func() { <-l.gate }()
 	if l.holders == 0 {
 		if l.turn, err = files.AwaitKey(ctx, l.config.Resolve(l.config.KeyFile)); err != nil && ctx.Err() != nil {
 			return nil, busy
