@@ -98,6 +98,7 @@ func TestAChoiceThatIsBeingSavedDoesNotHoldUpAPromptPayment(t *testing.T) {
 	for _, chooser := range []string{"B:2", "B:1"} {
 		t.Run(chooser, func(t *testing.T) {
 			n := pocket.New(t, local.Options{AutoAccept: true})
+			pay(n, "early", "A:1", "B:1", 1) // Offers wait until a new wallet has saved its default, so that Write must not be the one that is lost.
 			writing := node.NewBell()
 			n.Restart("B/0", func(l *pocket.Node) { l.Wrap = func(c node.Core) node.Core { return slowToWrite{c, writing} } })
 			pay(n, "first", "A:1", "B:1", 1)
