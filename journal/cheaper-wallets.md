@@ -35,8 +35,8 @@ So the cost goes by the lines of memory that are touched, and by how many of tho
 | Long texts use the vector ChaCha20 inside the AEAD. The bytes are the same. | Sealing 1.1 KB takes 2.1 µs in a benchmark, and took 4.5 in a profile. It is done three times. |
 | **A ledger's edges are in order of the least that a route through them could cost,** so a search stops after the first few. If its kept route no longer serves, it guesses a bound and widens that. An order is searched for once, among the connectors that have room. | With the next row, the first two rows of the table above. The answers are as exact as before, by the tests against brute force. |
 | An edge remembers its accounts, limit, delay, charges and timings. | `choose` went from 15.5 to 8.8 µs, some of it by the higher rate. |
-| **One graph,** with charges added during the search. Each destination with a charge of its own had had a graph. | At the national size a wallet had made one for every hundred payments. It was not run there again. |
-| **A woken connector's limits can wait to be saved.** Each had made the wallet encode and sync all 3,000 listings, about once a second. | Found by arithmetic from the national counts: 235 KB allocated a payment, and 0.8 syncs a second. It was not run there again. |
+| **One graph,** with charges added during the search. Each destination with a charge of its own had had a graph. | At the national size a wallet had made one for every hundred payments. In the next run there, it made one for every five hundred. |
+| **A woken connector's limits can wait to be saved.** Each had made the wallet encode and sync all 3,000 listings, about once a second. | Found by arithmetic from the national counts: 235 KB allocated a payment, and 0.015 syncs. The next run there had 35 KB and 0.003, and a wallet took 0.88 ms with everybody's changes. |
 | **`api/http1`** serves a request that can be read in only one way, and gives any other to `net/http`. | For two plain requests, the server's own code went from about 60 µs to 28. The kernel's 43 stay. A part of a stream is one write, and was three. |
 | Its sockets do not tell the scheduler of their calls. | At 55 payments a second for each wallet, Go's monitor thread went from 19 µs a payment to 9. |
 | `api/usual.go` reads orders that have only the usual fields. | 7.1 to 2.1 µs in batches, and 11.0 to 4.0 alone. |
@@ -90,6 +90,8 @@ It is some thirty lines, and is worth another trial on a quiet machine.
 - That the simulator's profile would do. It writes each receipt on the core's thread, has no links, and put routing at half of its real share.
 
 ## What stands in the way
+
+The wallet has more lines than before, and not fewer: the two quick readers stand beside the libraries that they fall back on.
 
 Of the 154 µs, the API has 29, and a third of that is the kernel's. Links have 22, the scheduler 11 and the collector 7. The core has 80: letters 13, routes 14, following an escrow 8, the receiver 15, and the rest in pieces of under 4.
 A receipt is most of the stream's bytes, and its form is fixed. Letters are three to six digests and a cipher for each hop, in a stored format.
