@@ -39,7 +39,7 @@ In the simulated surge of [bug 1660](bugs/1660-a-committee-collapses-under-a-sur
 | Gathered votes with paths | 2,075 | 660 |
 | With excerpts, no questions, and [a shorter `Submit`](a-notarys-cost.md) | 5,357 | 2,990 |
 
-The test wants 8,500, so the bug stays open. No batch left the fast path in a trace of the second run, so what is left is no longer the fallback to the log. We did not find what it is.
+The credits changed at about the same time, and another run with those paid 4,871, so this table does not show what each is worth. The test wants 8,500, so the bug stays open. No batch left the fast path in a trace of the second run, so what is left is no longer the fallback to the log. We did not find what it is.
 
 ## Repeats
 
@@ -50,6 +50,19 @@ A repeated answer had seven members send a whole certificate to each of 4.5 ledg
 - We let the beat alone decide when to gather. A strained `world` keeps a beat, and the carrier's extra crossing took the verdict from about 180 ms to 380. Wallets now gather only within 20 ms of every member. `world` has not been run to its end since.
 - We ended the ledger's count of votes when a seal came. A member that was always 300 ms late would then never have been listed. A vote that came only in a seal now counts as late as that.
 - We waited longer for a batch that no quorum had voted for, since the log needs a quorum too. It never came into play once the questions had gone, and was taken out.
+
+## On many machines
+
+This is `national` offered 100 million an hour, in [the first two runs on 320 cores](where-the-time-goes.md). Everything changed between them, the beat above all.
+
+| A payment | First | Second |
+|---|---|---|
+| Packets of votes, leaves and seals to ledgers, and reminders | 5.37 | 0.70 |
+| Packets of consensus | 2.98 | 0.36 |
+| All packets from notaries | 10.9 | 1.45 |
+| The notaries' CPU, in µs | 1,888 | 519 |
+
+Direct votes and leaves were still 0.25 of those packets. Hosts took up to half of some machines, so some member was probably often late.
 
 ## What is left
 

@@ -54,5 +54,8 @@ Members now come from the part of a club that other wallets trust too, which is 
 
 ## What still grows with the square
 
+In the second run of `national`, graphs fell from 0.010 a payment to 0.002, but hearsay took 0.33 packets a payment, against 0.20 before. We have not traced whose listings those were.
+A host that takes a machine's time also delays the kernel's stamps, and ledgers list the members whose votes it makes late. Either would make news for every wallet.
+
 - Every listing reaches every wallet, from four sources. That is paid at the start, and bounded after it by [the gap between a firm's listings](sleeping-peers.md).
 - A notary asks every other for its charters as it starts, because an empty disk cannot say with whom it sat. With 100 notaries that is 5,000 idle links.
