@@ -5,7 +5,7 @@
 - Takes: a stall, from outside the network, that is longer than the connector's gap, and that keeps the origin from claiming too
 - Found by: a review
 - Checked by: an independent review. It found that the argument at the end holds, and that the brief makes the same exception. It then read the fix of bug 3641, and its two full floods.
-- Tests: `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing`, `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap`, `TestAStarvedNetworkCostsNoConnectorAUniversalPayment`
+- Tests: `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap`, `TestAStarvedNetworkCostsNoConnectorAUniversalPayment`
 
 **It is a limit only for a stall from outside.** A delay that Relay's own load brings about is a bug, as [3641](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) was. The evidence for that one's fix is only two full floods, in which no claim used half of its gap.
 In a harsher one, where the ledger's leader had a twentieth of a core, a claim still took up to 4.7 s of a gap of over 7.

@@ -802,7 +802,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2403](2403-paid-on-a-bare-signature.md) | A | A sender is charged and told `paid` while a universal payment's last hop is refunded | a review | fixed | `TestASignedChargesNoSenderWhoseLastHopIsRefunded` |
 | [2404](2404-a-waiver-lets-a-key-pay-again.md) | A | After a waiver a repeated key pays again, and a final answer can turn into `paid` | a review | fixed | `TestAfterAWaiverOnlyKeysThatAreProvablyNewCanPay` |
 | [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
-| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow | a review | **open** | `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing` |
+| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow | a review | limit | `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap` |
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | limit | `TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | fixed | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
