@@ -76,9 +76,20 @@ Real runs are single, on ten cores whose speed changed by a third as the rest of
 | A lane that was once slow sends one payment a second while orders wait | A model | Its order never left | It is paid |
 | A wallet that is ordered under 48 a second lets 1,024 wait | The outside check, on a starved machine | 365 needless refusals, in CI | None, on three cores or on one |
 
-Two last changes have run only in the models and the simulator. On a full machine a surge no longer waits for 512 orders at each wallet: forty such lines held 10,000, and took two seconds to pay. And a sparse lane's extra payment waits for its order to have waited.
-Before them, `surge-five` on Meridian paid 111% of a top rate of 15 million within a second, and 85% of one of 18 million, in surges of 12 and 10 s. On 24 quiet cores `surge` paid 101% of 61 million, and was prompt again after 2.25 s.
+Two last changes were not measured apart. On a full machine a surge no longer waits for 512 orders at each wallet: forty such lines held 10,000, and took two seconds to pay. And a sparse lane's extra payment waits for its order to have waited.
+Before them, `surge-five` on Meridian paid 111% of a top rate of 15 million within a second, and 85% of one of 18 million, in surges of 12 and 10 s.
 The starved workloads were not run again without the longer target. The simulator's starved connector and hub still pay over 15%, and lose nothing.
+
+These are single runs with 24 quiet cores for the nodes. The top rates are those of f2ee2c13 there, and the marks are 90% and 3 s. Much of the margin comes of cheaper payments, and not of the door.
+
+| Run | Top rate | Paid within a second | Prompt again after | |
+|---|---|---|---|---|
+| `surge` on `meridian`, before most of these changes | 61 million | 101% | 2.25 s | Passed |
+| `surge-five` on `meridian` | 61 million | 163% | 3.0 s | Passed, with no margin for recovery |
+| `surge` on `universal` | 48 million | 121% | 1.75 s | Passed |
+| `surge-five` on `corridor`, before a standing line closed the door | 90 million | 59% | Over 7 s | **Failed** |
+| The same, with every change | 90 million | 50% | 4.5 s | **Failed.** It paid 115% in all, and 5,695 orders came with too little time. |
+| `freeze` | 61 million | | | Passed |
 
 **A shorter queue carries more.** With a target of 650 ms in place of 800, the cold start above paid 79% and not 61%, in one pair of runs. Lateness makes work, and the beat fills the batches without any queue.
 We kept 750 ms for a full machine all the same: at 650 the models refuse a load that can be carried, after one slow second or on a route of 550 ms.
@@ -89,9 +100,9 @@ Exempting every demand under 128 a second from refusals broke both models of for
 
 ## What is left
 
-- **A sending wallet's one thread.** On `corridor` at five times its top rate it took 0.84 cores, and paid about 18,000 a second. An order is refused only in the core, after it has been decoded.
+- **A sending wallet's one thread.** On `corridor` at five times its top rate it took 0.84 cores, and paid about 18,000 a second. An order is refused only in the core, after it has been decoded. At 125,000 orders a second they still seem to queue outside the door, which we did not trace. The next step is to refuse a batch's excess before it reaches the core, and to answer it without waiting for the rest to be saved.
 - **A receiver or a committee as the bottleneck:** bugs [3820](bugs/3820-a-swamped-receiver-is-left-idle.md) and [1660](bugs/1660-a-committee-collapses-under-a-surge.md). With only 500 payments under way, a slow notary's output grew fourfold, in leaves and in answers to ledgers' questions. No window cures that.
-- **A frozen leader at peak.** `freeze` on the small network at 36 million paid 82% within 1.5 s, where 99% are wanted, and refused 1,312. The slowest lost as much time before their first lock as after it. In the simulator, where a new leader has time to spare, all meet the mark.
+- **A frozen leader on a full machine.** `freeze` on the small network at 36 million paid 82% within 1.5 s, where 99% are wanted, and refused 1,312. The slowest lost as much time before their first lock as after it. In the simulator, where a new leader has time to spare, all meet the mark.
 - **A siege.** `fresh` paid 97.4% of the besieged, and 88.7% within a second, on ten full cores. `rush` passed.
 - **Uneven refusals.** Busy wallets refuse a larger share than small ones, so flows that were balanced are so no longer. In two of three surges on the small network, hundreds of orders then waited for connectors' money, and recovery took 3.8 and 5.5 s. We did not confirm that cause.
 - Lanes are by destination, so a slow connector or committee that serves only some of a lane's payments shares that lane's credits until they are overtaken.
