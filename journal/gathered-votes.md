@@ -47,7 +47,7 @@ A repeated answer had seven members send a whole certificate to each of 4.5 ledg
 
 ## Wrong guesses
 
-- We let the beat alone decide when to gather. A strained `world` keeps a beat, and the carrier's extra crossing took the verdict from about 180 ms to 380. Wallets now gather only within 20 ms of every member. `world` has not been run to its end since.
+- We let the beat alone decide when to gather. A strained `world` keeps a beat, and the carrier's extra crossing took the verdict from about 180 ms to 380. Wallets now gather only within 20 ms of every member. That was not all that had [slowed `world`](load-is-not-distance.md).
 - We ended the ledger's count of votes when a seal came. A member that was always 300 ms late would then never have been listed. A vote that came only in a seal now counts as late as that.
 - We waited longer for a batch that no quorum had voted for, since the log needs a quorum too. It never came into play once the questions had gone, and was taken out.
 

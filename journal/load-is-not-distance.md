@@ -20,6 +20,11 @@ Both runs failed their marks. At 6 million both collapsed, and the new one paid 
 | `world`, before | Passed | 538; 1,383 | 3 |
 | `world`, after | Passed | 531; 1,389 | 3 |
 | `world-lying`, after | Passed | 643; 2,356 | 3 |
+| `world`, with the beat and all later changes | **Failed** both marks for time | 772; 1,468 | 2 |
+| `world-lying`, likewise | Passed | 867; 2,144 | 4 |
+
+**So `world` has become slower on ten cores, and the cause is not traced.** No votes were gathered in those two runs. Locking took 41 ms where it had taken 19 in `world-lying`, and the verdict 257 where it had taken 182, which looks like a beat that strain has set. A run with no beat would tell.
+The host took 7% of the time, and other work ran beside them.
 
 ## Timing a link
 
