@@ -43,3 +43,6 @@ What is left is to read that one escrow ahead of the rest. That was not built. I
 They were not traced. The wallets may still have been taking in the repeated orders, which would make it [bug 454](454-starved-automatic-receiver.md)'s kind. `meridian`'s network was not tried again.
 
 **With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.
+
+**With the beat at its longest** it shows under a light load too. `brink --on small --seed 3977 --seconds 100 --rate 300000` had 13 breaches on ten quiet cores, all of acceptances within 0.5 s of the wallets' restart. The wallets took up to 1.17 s to be ready.
+A start takes several commits in a row, and each may now wait for a beat. That is a guess: the run was not repeated without the beat.
