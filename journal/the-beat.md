@@ -51,6 +51,19 @@ The price is at the end: a payment is paid when its last hop has settled, which 
 
 A set beat costs less at a low rate, and has no ramp to get wrong. It suits an operator who knows the load, and pays for cores rather than for delay.
 
+## At full size, and under faults
+
+Each is one audited run, on 32 quiet cores unless it is `national`.
+
+| | Result |
+|---|---|
+| `national` at 100 million, on 288 cores | 6.75 packets and 3.15 ms a payment, against 28.9 and 6.8. It paid 99.5%, and 89% within a second, which misses its mark. |
+| `regional` at 30 million | Prompt for 20 s, with a p99 of 730 ms. It then tipped over. |
+| `meridian` at 2 million; lone payments | A p99 of 165 ms; a median of 21 ms |
+| `world` | A p99 of 1,145 ms, within its mark |
+| `race`, `slow-ledger` and `treachery`, at the longest beat | They pass. |
+| `brink`, at the longest beat | It fails, [as it did before the beat](bugs/1500-restarted-wallet-misses-timely-accepts.md). |
+
 ## What each change gains by itself
 
 | Change | Measured on | Before | After |

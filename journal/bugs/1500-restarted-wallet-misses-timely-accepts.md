@@ -46,3 +46,16 @@ They were not traced. The wallets may still have been taking in the repeated ord
 
 **With the beat at its longest** it shows under a light load too. `brink --on small --seed 3977 --seconds 100 --rate 300000` had 13 breaches on ten quiet cores, all of acceptances within 0.5 s of the wallets' restart. The wallets took up to 1.17 s to be ready.
 A start takes several commits in a row, and each may now wait for a beat. That is a guess: the run was not repeated without the beat.
+
+## With the beat
+
+It is still open. `brink` at 2 million an hour for 60 s, with seed 3852, leaves timely acceptances unpaid in the six seconds after all 40 wallets are killed and then paused. These are single runs on 24 cores of a shared machine.
+
+| | Unpaid |
+|---|---|
+| Before the beat | 561 |
+| With the beat that follows the load | 1,335, while the machine was busier |
+| With it set to 200 ms | 327, and 120 on 32 quiet cores |
+| The same, with a starting wallet's writes exempt from the beat | 423 |
+
+So the beat is not the cause, and these runs are too noisy to say whether it adds to it. It does slow a restart: each of the wallet's first commits waits for a beat, and five in a row took 400 ms in a test.
