@@ -79,8 +79,8 @@ func (r *Replica) tickTimekeepers(d *leapDoubt) {
 	if d.lasted += TickEvery; d.lasted%pollTime == 0 {
 		r.askTimekeepers()
 	}
-	if d.lasted >= r.answerTime() && !d.disputed {
-		d.disputed = true
+	d.disputed = d.disputed || d.lasted >= r.answerTime()
+	if due := r.answerTime() + notariesStart; d.lasted >= due && d.lasted-TickEvery < due {
 		slog.Error(errUnconfirmedTime.Error(), "believed", r.leap.believed.Time(), "clock", r.clock.Time(),
 			"answered", slices.Sorted(maps.Keys(d.notaries)), "needed", r.timekeepers.f+1)
 	}
@@ -91,6 +91,8 @@ const (
 	maxTrip = 4 * time.Second
 	// settleTime is how long a notary must have been answering, since its first answers may have waited for a link.
 	settleTime = 3 * time.Second
+	// notariesStart is how long notaries may take when a whole network starts at once. The replica is unready meanwhile, but logs no error.
+	notariesStart = 10 * time.Second
 )
 
 // A trip is the quickest that a notary has answered in, and when it first did, by the time that the doubt has lasted.

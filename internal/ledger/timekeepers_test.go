@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"errors"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +34,24 @@ func loneWithPins(t *testing.T) *cluster {
 	c.trust, err = c.directory.Pin(1, []string{"n0", "n1", "n2"})
 	must(t, err)
 	return c.up()
+}
+
+func TestNotariesThatAreSlowToStartCauseNoError(t *testing.T) {
+	var log strings.Builder
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	c := loneWithPins(t)
+	h := c.leader()
+	h.skew, c.hosts["n0"].mute, c.hosts["n1"].mute = time.Minute, true, true
+	for _, wait := range []struct {
+		time   time.Duration
+		errors int
+	}{{5 * time.Second, 0}, {time.Minute, 1}} {
+		c.pass(wait.time)
+		if n := strings.Count(log.String(), "too few notaries"); n != wait.errors || !errors.Is(h.replica.Unready(), errUnconfirmedTime) {
+			t.Errorf("after a further %v it has logged %d errors, and says %v", wait.time, n, h.replica.Unready())
+		}
+	}
 }
 
 // The wallet, the payee, one pinned notary and all the others share the wrong clock, or lie.
