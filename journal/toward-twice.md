@@ -2,7 +2,7 @@
 
 **The problem.** The beat, lines of credit, gathered votes and cheaper roles were each measured on a few shared cores. Only a whole machine shows what they do together.
 
-**What we found.** A payment takes 0.72 ms where it took about 1.2, and `meridian` passes 115 million an hour for 20 s. **For a minute it does not pass 120, because the bytes did not shrink.** Writing fewer is the next step, before any more CPU.
+**What we found.** A payment takes 0.72 ms where it took about 1.2, and `meridian` passes 115 million an hour for 20 s. **For a minute it does not pass 120, probably because the bytes did not shrink.** Writing fewer is the next step, before any more CPU.
 
 | `meridian` for 60 s, by turns | Seed | Paid | Within a second | CPU a payment | Idle on the disk; stolen |
 |---|---|---|---|---|---|
@@ -10,7 +10,8 @@
 | 3fe58005 at 120 million | The same | 66, 79, 62% | 47, 65, 44% | 1.00, 0.79, 0.97 ms | 22, 23, 18%; 2, 0, 13% |
 
 None of the six passed, and none had a breach. The newer runs were prompt for their first 7 to 19 s, with a p99 of 0.4 to 0.9 s, and then fell to between a fifth and two thirds of the rate.
-The cores' wait for the disk was then a fifth of their time, against 7% in a run that passes. 22 KB a payment is 730 MB a second, beside the driver's own record. We infer that the disk is the limit, and did not try these runs with their data in memory.
+The cores' wait for the disk was then a fifth of their time, against 7% in a run that passes. 22 KB a payment is 730 MB a second, beside the driver's own record. We infer that the disk is the limit, and have not shown it: one run with its data in memory was stopped before its audit had ended.
+At fe3c181f, 85 million failed twice too, with 6 and 7% of the CPU stolen and 13% idle on the disk. It paid 100 and 97% of the honest payments, 97 and 90% within a second, and was late in bursts of a few seconds. **So no rate has been shown to pass for a minute.**
 A slow disk also brings proposals back, at 0.4 to 0.9 packets a payment. [Writing each route once](ledger-path.md) would save 4.4 KB.
 
 ## How the limit moved

@@ -1135,6 +1135,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3761](3761-a-refund-is-announced-again-after-a-restore.md) | B | A refund that a restore has lost is announced again, under a new webhook id | a long run | fixed | `TestARefundThatARestoreLosesKeepsItsWebhookID` |
 | [3801](3801-an-attempt-follows-one-that-was-put-back.md) | A | A ledger takes a third attempt after the first has been paid over its refund | a review | fixed | `TestNoAttemptFollowsOneThatWasPutBack` |
 | [3802](3802-a-break-is-listed-after-the-closing.md) | A | An account can change hands before another ledger's wallet has listed the break that is owed to it | a review | fixed | `TestNoAccountIsClosedWhileABreakMayYetBeListedForIt` |
+| [3803](3803-a-false-alarm-while-notaries-start.md) | E | A lone replica asks for its clock to be put right while its notaries are still starting | CI | fixed | `TestNotariesThatAreSlowToStartCauseNoError` |
 | [3820](3820-a-swamped-receiver-is-left-idle.md) | E | A receiver's wallet that a surge has made the bottleneck is idle for a third of the time | the simulator | **open** | `TestASurgeIsCarriedAtTheReceiversCapacity` |
 | [3870](3870-world-is-slower-on-few-cores.md) | E | Payments between continents are slower than they were, on a machine with few cores | a benchmark | **open** | `relay-lab bench world --rate 400000` |
 | [3910](3910-a-restarted-wallet-keeps-its-ledger-shut.md) | D | A wallet that restarts during a restore keeps its ledger shut | the simulator | fixed | `TestAStartDoesNotWaitForARecordThatARestoredLedgerLacks` |
