@@ -1,5 +1,19 @@
 package client
 
+import "context"
+
+// A Repost says up to which cursor a bank's core has every payment.
+type Repost struct {
+	After uint64 `json:"after"`
+	More  bool   `json:"more,omitempty"` // Payments have ended after it.
+}
+
+// Repost has the wallet tell its bank's core again of the payments that ended after a cursor, as a core needs that has been restored.
+// It goes on for a few seconds, so call it again for as long as there is more. It needs the provider's token.
+func (c *Client) Repost(ctx context.Context, after uint64) (Repost, error) {
+	return call[Repost](ctx, c, "POST", "/bank/reposts", Repost{After: after})
+}
+
 // A BankStatus says how a wallet's requests to its bank's core have fared since it started.
 type BankStatus struct {
 	Answered  uint64 `json:"answered"`

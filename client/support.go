@@ -24,13 +24,18 @@ type Wait struct {
 }
 
 // Find reads the payments that have an ID, which a statement or a receipt shows: one, or two if both its ends are the caller's.
-// The account may be empty, for all that the token can read. The first search of an account reads its history, and later ones are quick.
+// The account may be empty, for all that the token can read.
 func (c *Client) Find(ctx context.Context, account, id string) ([]Payment, error) {
-	path := "/payments/" + segment(id)
+	return c.FindBetween(ctx, account, id, time.Time{}, time.Time{})
+}
+
+// FindBetween is Find for a payment that ended in a period, either end of which may be zero. It is quick however old that is.
+func (c *Client) FindBetween(ctx context.Context, account, id string, from, until time.Time) ([]Payment, error) {
+	query := Filter{From: from, Until: until}.query()
 	if account != "" {
-		path += "?account=" + url.QueryEscape(account)
+		query.Set("account", account)
 	}
-	return call[[]Payment](ctx, c, "GET", path, nil)
+	return call[[]Payment](ctx, c, "GET", "/payments/"+segment(id)+"?"+query.Encode(), nil)
 }
 
 // A Filter picks some of an account's ended payments. What is zero picks all.
@@ -42,7 +47,13 @@ type Filter struct {
 
 // Search is History for the payments that a filter picks.
 func (c *Client) Search(ctx context.Context, account string, f Filter, before uint64) (History, error) {
-	query := url.Values{"before": {strconv.FormatUint(before, 10)}}
+	query := f.query()
+	query.Set("before", strconv.FormatUint(before, 10))
+	return call[History](ctx, c, "GET", accountPath(account)+"/history?"+query.Encode(), nil)
+}
+
+func (f Filter) query() url.Values {
+	query := url.Values{}
 	for name, t := range map[string]time.Time{"from": f.From, "until": f.Until} {
 		if !t.IsZero() {
 			query.Set(name, t.Format(time.RFC3339Nano))
@@ -56,7 +67,7 @@ func (c *Client) Search(ctx context.Context, account string, f Filter, before ui
 	if f.Counterparty != "" {
 		query.Set("counterparty", f.Counterparty)
 	}
-	return call[History](ctx, c, "GET", accountPath(account)+"/history?"+query.Encode(), nil)
+	return query
 }
 
 // FullStatement is Statement with the running balance and the marks on returned payments, and with two more lines, whose states

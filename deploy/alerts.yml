@@ -19,7 +19,7 @@ groups:
       - alert: RelayLedgerNeedsVouch
         expr: relay_ledger_needs_vouch == 1
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.ledger }} has stopped until a silent replica is back, or you vouch for the disk of {{ $labels.job }}."}
+        annotations: {summary: "{{ $labels.ledger }} has stopped until a silent replica is back, or you vouch for the disk of {{ $labels.job }} with relay ledger --vouch. See docs/guides/ledger.md."}
       - alert: RelayReplicaDemoted
         expr: max by (ledger) (relay_ledger_replica_demoted) == 1
         for: 1m
@@ -50,6 +50,15 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "The archive of {{ $labels.job }} has never had some volumes. Replace no other replica until it has. See docs/guides/archive.md."}
+      - alert: RelayLedgerFloorWaits
+        expr: relay_ledger_floor_waits == 1
+        labels: {severity: ticket}
+        annotations: {summary: "The time of {{ $labels.ledger }} was set back, so its data folder grows until the date in its status. See docs/guides/archive.md."}
+      - alert: RelayDiskFilling
+        expr: relay_disk_lasts_seconds < 14 * 86400
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "A disk of {{ $labels.job }} will be full in {{ $value | humanizeDuration }}. See docs/guides/archive.md."}
       - alert: RelayDiskFull
         expr: relay_disk_full == 1
         labels: {severity: page}
@@ -90,7 +99,7 @@ groups:
         expr: max by (ledger) (relay_ledger_awaited_connectors) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.ledger }} was restored, and takes no payments until its connectors report. See docs/guides/reconciling.md."}
+        annotations: {summary: "{{ $labels.ledger }} was restored, and takes no payments until its connectors report, which they cannot while any other ledger is down. relay ledger waive ends the wait. See docs/guides/reconciling.md."}
       - alert: RelayLedgerHasBreaks
         expr: max by (ledger) (relay_ledger_breaks) > 0
         for: 10m

@@ -100,3 +100,8 @@ A quiet wallet is dearer. At 55 payments a second, which is its share at the nat
 
 With party data, the next limit seems to be the 4 MB of commands that a client may have unanswered, since the data is in both the note and the last letter. `corridor` passed 50 million with 1 KB on 32 quiet cores. On ten shared ones, with slower commits,
 it stopped at about 9,000 a second with 29% of the machine idle, and the wallet's commands were waiting for that window. The ledger allows one caller 8 MB. We did not try a larger window.
+
+## Since then
+
+Reading past payments, the sweep, and what a restore may have lost have left `Sender`, for `slots`, `send/sweep` and `restore/lost`. None of those knows of a payment under way. `Sender` went from about 280 methods to 250, and the lines stayed the same.
+What is left is one payment's state machine. Its pursuit of a late attempt and its waiting callers would each need a dozen calls back into it, which is a pointer to the parent by another name. [The last tenth](last-tenth.md) has the later work on CPU.

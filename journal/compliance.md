@@ -15,4 +15,6 @@ A connector's listing is the same for all wallets, so it tells one that it does 
 
 A screening service's reason is a short code and not free text, since it reaches a customer's screen.
 
-The lists cover only what a provider sends. A receiver's wallet is shown only the last hop, so its export lacks the rest of the route and what the sender paid. Carrying those to it would add bytes to every payment.
+The lists cover only what a provider sends.
+
+**What the sender paid goes with the party data.** A receiver's wallet sees only the last hop, so its export lacked that amount and the earlier connectors. They are now in the letter's annex, which only a payment with party data has. In every letter they would have added bytes to every hop of every payment, and asking the sender's wallet at the time of the export would have made a regulator's report depend on another firm being up. The route's ledgers were in every letter already. The amount is not signed for, since the terms cannot change and a retry may cost another amount.

@@ -100,8 +100,7 @@ Exempting every demand under 128 a second from refusals broke both models of for
 
 ## What is left
 
-- **A sending wallet's one thread.** On `corridor` at five times its top rate it took 0.84 cores, and paid about 18,000 a second. An order is refused only in the core, after it has been decoded. At 125,000 orders a second they still seem to queue outside the door, which we did not trace. The next step is to refuse a batch's excess before it reaches the core, and to answer it without waiting for the rest to be saved.
-- **A receiver or a committee as the bottleneck:** bugs [3820](bugs/3820-a-swamped-receiver-is-left-idle.md) and [1660](bugs/1660-a-committee-collapses-under-a-surge.md). With only 500 payments under way, a slow notary's output grew fourfold, in leaves and in answers to ledgers' questions. No window cures that.
+- **A sending wallet's one thread** and a swamped receiver have [since been dealt with](stalls-and-surges.md). A committee as the bottleneck is bug [1660](bugs/1660-a-committee-collapses-under-a-surge.md). With only 500 payments under way, a slow notary's output grew fourfold, in leaves and in answers to ledgers' questions. No window cures that.
 - **A frozen leader on a full machine.** `freeze` on the small network at 36 million paid 82% within 1.5 s, where 99% are wanted, and refused 1,312. The slowest lost as much time before their first lock as after it. In the simulator, where a new leader has time to spare, all meet the mark.
 - **A siege.** `fresh` paid 97.4% of the besieged, and 88.7% within a second, on ten full cores. `rush` passed.
 - **Uneven refusals.** Busy wallets refuse a larger share than small ones, so flows that were balanced are so no longer. In two of three surges on the small network, hundreds of orders then waited for connectors' money, and recovery took 3.8 and 5.5 s. We did not confirm that cause.

@@ -3,7 +3,7 @@
 **The problem.** Under a beat, each of seven members wrote to every ledger in every beat. Those votes were the commonest packet in a sparse network, with a ping after them, and each leader looked every payment up seven times.
 When they were late, ledgers asked, and all seven answered with whole certificates, which made them later.
 
-**The decision.** When a wallet keeps a beat and its committee is near, the batch's carrier sends each ledger one message with every vote. The next f members remind the ledgers a second later, and stand in for a carrier that one has missed. Members vote directly again while any vote is lacking or late.
+**The decision.** When a wallet keeps a beat and its committee is near, the batch's carrier sends each ledger one message with every vote. The next f members remind the ledgers a second later, and stand in for a carrier that one has missed. Members at first voted directly again while any vote was lacking or late, and [now seldom do](a-quorums-pace.md).
 
 | `meridian` at 10 million an hour on ten cores, packets a payment, one run each | Direct votes | Gathered |
 |---|---|---|

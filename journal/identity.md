@@ -86,6 +86,7 @@ a connector off from a ledger between its paying out and its claiming.
 The first time on a link it is also sent the rest, within 9 s, from a second allowance. That pays for the largest directory, and fills again in three minutes. What has changed since its last link but one began goes first, and is free.
 Links that end can use all of that up. So a peer that lacks more than it is sent at once also gets a *sweep*: the firms that it lacks, in the order in which they changed, from the last page that it has confirmed on any link.
 `PageSent` follows each page, and the peer confirms it with `PageHeard`. Each confirmation pays for two more pages, of which at most eight† are outstanding.
+A process that has confirmed none says so before each list, and its sweep begins afresh: five† times at once, and then once in three minutes† ([583](bugs/583-confirmed-and-forgotten.md)).
 A node that takes something sends the news and its new digest to every peer. Every 10 s it sends its lists to any peer that still differs. Peers that agree are silent.
 The digest does not cover admissions. So a node also sends a new peer the expulsions that it holds, and is answered with any readmissions. One that takes a readmission sends it to every peer.
 A node whose firm's serial is above 1 carries its latest entry in its TLS certificate, in protobuf, as the extension 2.999.2. So a peer that has not heard of its new key learns of it in the handshake. The entry counts only if it lists the certificate's key.

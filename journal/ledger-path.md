@@ -1,5 +1,7 @@
 # A ledger's part of a payment: less work for each replica, and what is left
 
+The bytes have [since been halved](write-once.md).
+
 **The problem.** Leaders and followers took 469 µs of a payment's 1,190, and wrote 17 KB of its 21. Twice the payments from each core needs half of that CPU, and the disk needs 12 KB written and 7 kept.
 
 **The decision.** Keep the shared types and the history's format, and stop doing things twice. A batch's Merkle tree goes from the log into the history as bytes. A stream's briefs are packed as they are made.

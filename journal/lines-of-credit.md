@@ -77,3 +77,5 @@ Money is held for as long as a payment takes. So when payments take three times 
 
 - When every connector is past two thirds of its line, take the last of another line before asking the cheapest.
 - After a no for want of room, ask only the connectors that are in doubt, and not the whole route.
+
+[Tolls](tolls.md) have since done both.

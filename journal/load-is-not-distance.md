@@ -23,7 +23,7 @@ Both runs failed their marks. At 6 million both collapsed, and the new one paid 
 | `world`, with the beat and all later changes | **Failed** both marks for time | 772; 1,468 | 2 |
 | `world-lying`, likewise | Passed | 867; 2,144 | 4 |
 
-**So `world` has become slower on ten cores, and the cause is not traced.** No votes were gathered in those two runs. Locking took 41 ms where it had taken 19 in `world-lying`, and the verdict 257 where it had taken 182, which looks like a beat that strain has set. A run with no beat would tell.
+**So `world` had become slower on ten cores,** which is [bug 3870](bugs/3870-world-is-slower-on-few-cores.md). No votes were gathered in those two runs. Locking took 41 ms where it had taken 19 in `world-lying`, and the verdict 257 where it had taken 182, which looks like a beat that strain has set. A run with no beat would tell.
 The host took 7% of the time, and other work ran beside them.
 
 ## Timing a link
@@ -61,6 +61,9 @@ Members now come from the part of a club that other wallets trust too, which is 
 
 In the second run of `national`, graphs fell from 0.010 a payment to 0.002, but hearsay took 0.33 packets a payment, against 0.20 before. We have not traced whose listings those were.
 A host that takes a machine's time also delays the kernel's stamps, and ledgers list the members whose votes it makes late. Either would make news for every wallet.
+
+By the counts, some ten firms a second listed anew, and wallets were among them, since charters were being shown again. So under a beat a round trip no longer rises to less than that beat, and under the longest it is measured once a minute.
+In a large network, news of prices and delays also gathers for a second before it is passed on.
 
 - Every listing reaches every wallet, from four sources. That is paid at the start, and bounded after it by [the gap between a firm's listings](sleeping-peers.md).
 - A notary asks every other for its charters as it starts, because an empty disk cannot say with whom it sat. With 100 notaries that is 5,000 idle links.

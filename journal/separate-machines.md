@@ -108,3 +108,15 @@ We expected to mend the commands for many machines, and they worked as they were
 2. Found no committee for lateness that load causes, and have wallets return to one.
 3. Have one member answer a question at a deadline, and not all seven. A drowned hub's leader took 10,000 such messages a second.
 4. Let a leader measure only the notaries that it needs. In `national` under load they sent up to 21,000 echoes a second.
+
+## Rehearsing the faults on one machine
+
+Twelve network namespaces stood in for machines, each with its own `relay up --only`. A cut moved a machine to another bridge, and a power cut killed its processes while it was on none. The network was `small`, and no run used `--cut`.
+
+| Trial | Cores; million an hour | Result |
+|---|---|---|
+| All of `outage` | 3, shared; 1 | **Failed** with 16 `timely_unpaid`. Wallets took 4.5 s to answer after the cut of a third had healed. |
+| That cut, and the power cut everywhere | 10; 6 | Passed. Payments were prompt 2 s after the heal, and 5 s after the power was back. |
+| `lost-machines`, shortened | 3, shared; 0.7 | **Failed** with one `timely_unpaid`, to a wallet whose two nodes were on the two lost machines. `place` now puts a firm's nodes in different thirds. |
+
+`outage` leaves little room: its cuts last 8 s and its deadlines are 10, so an offer that is shown just before a cut must be accepted within 1.5 s of its end.

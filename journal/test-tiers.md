@@ -100,3 +100,21 @@ The simulator built wallets, connectors and notaries with `New`, and so skipped 
 Each role now has `Open`, which the program and the simulator both call. To give a simulated wallet a disk that survives would have made the old tests easier, since they lost everything at each crash.
 So stories, and seeds with even numbers, still do, and odd seeds keep the folder as the crash left it. 200 new seeds of each of four kinds passed. One story lost a line, a retry that falls at the moment of healing.
 What stands round a wallet's core is still not simulated: its HTTP server, webhooks and Open Payments.
+
+## A mark between quick and slow
+
+`go test ./...` had grown to about 11 minutes on two cores. Run each in its own process, its 3,068 tests took some 750 s of CPU beyond starting, a third of that in `lab/sim`.
+No few tests were to blame: the dearest took 24 s, and 382 took over half a second. **Linking the 126 test programs takes another 230 s of CPU,** or two of the five minutes, whatever runs.
+
+| `go test -count=1 ./...` on two cores, once compiled | Wall time | CPU |
+|---|---|---|
+| No test runs | 2 min 1 s | 229 s |
+| 316 tests are marked: those of over 0.6 s of CPU, or that wait for about a second | 5 min 6 s | 504 s |
+| 139 more, which took over 0.55 s in that run | 4 min 25 s | 456 s |
+
+Each is one run, and other programs kept the rest of the machine busy. The stories, the fixed seeds, the doctored histories, the budgets of cost, `TestNothingConfirmedIsLost`, the demo and `TestEveryKindOfNodeComesBack` stay in.
+
+`slow.Test` would have given each a job in CI, at about 6 s of linking on two cores: nearly three minutes of the whole machine. They would also have run only with the race detector.
+So they are `slow.Medium`, which CI runs with their packages, exactly as before. `lab/tiers/setup` turns it on, so no list of jobs can forget to. A test that is named with `-run` always runs, so the commands in bugs' pages still work.
+
+The last run of CI ended on a job of 458 s that had started late, since jobs were in the order of their folders. Those of `lab/` now start first.

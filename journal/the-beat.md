@@ -5,6 +5,8 @@
 **The decision.** The network keeps a beat. Notaries choose it by the rate of answers, and tell the leaders, which tell their wallets. A leader makes one entry in each beat, at a phase of its own. A wallet holds its commands until just before that, and submits its answers when all other wallets do.
 Connectors keep no beat: they hear from each ledger once in a beat, and so have no more to say. Claims, and answers near their deadlines, never wait. An operator may set the beat, but the one that follows the load is the default.
 
+Leaders now also make [extra entries](extra-entries.md) between beats.
+
 ## The table
 
 Each row is one audited run of 12 to 15 s with default settings, on ten cores of a shared machine whose speed drifts by 15%. Counts are for one payment, and the score is its CPU and 0.2 ms for each packet. The later rows also have [lines of credit](lines-of-credit.md), the notaries' gathered seals and cheaper ledgers.
@@ -78,7 +80,7 @@ Each is one audited run, on 32 quiet cores unless it is `national`.
 | The kernel sees cuts, in place of pings | `ring-of-two`, pings and their answers | 2,300 packets a second, at 6 million | 1,000, at 11 million |
 | A serving end probes its idle links seldom | An idle `meridian` | 16,700 TCP segments a second | 10,800 |
 
-The last two rows have prices. A proxy that ends TCP hides a cut from the kernel, so behind one a cut takes up to 6 s to notice, and not 0.65. A link that carries universal payments still pings as before. `cuts` on `small` passed both ways, with a p99 of 895 ms against 1,469, in one noisy run each.
+The last two rows have prices. A proxy that ends TCP hides a cut from the kernel, so behind one a cut took up to 6 s to notice, and not 0.65. Each write now says which ports its sender sees, and a link whose two ends see different ones pings as before. So does one that carries universal payments. A proxy that keeps both ports still hides a cut for 6 s. `cuts` on `small` passed both ways, with a p99 of 895 ms against 1,469, in one noisy run each.
 And a connector or a notary keeps a dead wallet's idle link for two minutes.
 
 ## What failed, and wrong guesses

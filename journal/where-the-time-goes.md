@@ -2,7 +2,7 @@
 
 **The problem.** `national` had passed only a tenth of its target, and no run said whether its machines were busy, waiting or held up by a few.
 
-**The decision.** In the first run they were busy, and nearly half of their work was the kernel's, so we gave each less to do, by sending fewer packets first. In the second they carry the rate with a third of their time idle, and **the mark of 99% within a second is still missed.** What is left is waiting for the beat, the start, and machines whose hosts take their CPU.
+**The decision.** In the first run they were busy, and nearly half of their work was the kernel's, so we gave each less to do, by sending fewer packets first. In the second they carry the rate with a third of their time idle, and **the mark of 99% within a second is still missed.** What is left is waiting for the beat, the start, and machines whose hosts take their CPU. [Two later runs](#the-third-and-fourth-runs) spent idle time on shorter waits, had worse hosts, and did worse. [On the same hosts that code was far better](#the-last-runs), and passed for a minute. Over five minutes it pays 96.5 to 98.5% within a second, whatever the rate.
 
 ## The table
 
@@ -50,9 +50,68 @@ The latency is for 4.5 hops locked one after another, with the 2 ms round trip b
 - **A sparse network costs four times what a dense one does:** 3.1 ms against 0.72. The nodes took 85 cores, and the machines were busy on 131, so tunnels and the kernel take half as much again. A wallet still takes 0.88 ms against 0.16, and wallets send 0.33 packets of hearsay a payment. Neither is traced.
 - The two runs had different machines, and the second lost three times as much to its hosts. Each change's own gain is on its page: [the beat](the-beat.md), [lines of credit](lines-of-credit.md), [load is not distance](load-is-not-distance.md) and [gathered votes](gathered-votes.md).
 
+## The third and fourth runs
+
+These are as the first two, but each machine's memory had been written to first, and the load began about 90 s after the nodes. The last column is `regional` at 40 million for 120 s, on 24 machines of four cores and one driver.
+
+| | Extra entries, and leaders that leave crowded machines (b2d503a1, seed 5503) | With no cures for the first 12 s (48289193, seed 5504) | `regional` (17a2f1a2, seed 5505) |
+|---|---|---|---|
+| Honest payments paid; within a second | 95.9%; 80.5%. No breach. | 91.1%; 65.8%. Four `paid_unsigned`, which are bug 4323. | 81.9%; 23.3%. No breach. |
+| The nodes' CPU a payment; packets; wake-ups; syncs | 3.6 ms; 9.4; 7.2; 0.87 | 3.9 ms; 10.6; 8.0; 0.83 | 4.1 ms; 12.9; 7.5; 0.86 |
+| A typical payment; the slowest 1% | 625 ms; over 3,533 | 789 ms; over 4,881 | 1,261 ms; over 5,419 |
+| A typical payment's lock, forwarding, offer, verdict, settling and receipt, in ms | 99, 196, 26, 221, 50, 33 | 107, 252, 37, 282, 61, 48 | 207, 298, 54, 546, 70, 86 |
+| The same for the slowest 1% | 3,599, 491, 100, 892, 103, 116 | 4,943, 706, 63, 629, 230, 130 | 5,344, 395, 82, 796, 109, 124 |
+| The machines' time: computing, kernel, disk, stolen, idle | 24%, 27%, 6%, 17%, 26% | 22%, 25%, 6%, 23%, 24% | 28%, 33%, 3%, 16%, 19% |
+| Idle, on the median machine, the fourth busiest and the busiest | 28%, 14%, 8% | 25%, 9%, 7% | |
+| The p99 of second 2; of second 15; from second 35 to 59 | 8.0 s; 1.8 s; 0.84 to 1.4 s | 8.7 s; 5.6 s; 1.1 to 2.2 s | 8.1 s, and over 2.3 s in each second that we sampled |
+| Committees founded under load; leaders moved from crowded machines | 41; 193 | 21; 204 | |
+| Notaries' packets a payment; of those, single votes to ledgers | 2.8; 0.62 | 2.9; 1.04 | 4.4; 1.56 |
+
+**No two runs had the same hosts, so we cannot say how much of the loss is ours.** The third run's second half is the best that `national` has done, with a p50 of about 530 ms. What stands in the way, by these counts:
+
+- **The start.** It is late for 20 to 30 s, where it was for five. We guessed that the founding of committees was the cause, and the fourth run refuted that. [A profile of its first seconds](the-start.md) has wallets doing twice their usual work. The slowest payments wait at the door, for their first lock.
+- **Lateness still makes work at notaries.** They sent 1.45 packets a payment in the second run, and send 0.8 in `regional` on one prompt machine. In these runs they fall back on sending their own votes, and ledgers ask again. The longest phase of a typical payment is then its verdict. We would bound that first.
+- **Slow hosts.** In each run four or more machines lost over a third of their CPU, and most of the busiest had a notary as their busiest node. Nothing moves a notary, and moving leaders has no proven gain.
+- **One run on new hosts cannot judge a change.** The next comparison should play both versions by turns on the same machines.
+
+The three took 36, 38 and 15 core-hours. We gave the machines back before we read the fourth run's breach, and so lost its histories. Read the verdict first.
+
+## The last runs
+
+These are as the third, with the load 105 to 120 s after the nodes. The first three had the same machines, and each of the others had new ones. Shares within a second are counted from the tenth second, as the mark is. None had a breach.
+
+| Commit | Million an hour; seconds | Seed | Honest paid; within a second | Its worst 10 s | p50; p99, ms | Stolen; idle | Packets | A typical payment's phases, in ms | The slowest 1%'s |
+|---|---|---|---|---|---|---|---|---|---|
+| bd609dc1 | 100; 60 | 5601 | 100%; **99.3%** | 98.4% | 484; 953 | 17%; 36% | 7.7 | 75, 139, 16, 202, 32, 19 | 120, 203, 51, 577, 48, 75 |
+| 1b2f7522 | 100; 60 | 5601 | 98.9%; 89.2% | 60.6% | 664; 2,517 | | | 98, 252, 24, 200, 66, 24 | 2,105, 568, 182, 363, 107, 144 |
+| bd609dc1 | 100; 300 | 5603 | 99.87%; 98.5% | 90.5% | 437; 1,313 | 13%; 37% | 7.2 | 86, 130, 10, 163, 37, 11 | 692, 617, 152, 414, 132, 180 |
+| 5c2276d9 | 100; 300 | 5605 | 99.99%; 97.7% | 84.9% | 514; 1,248 | 14%; 32% | 6.8 | 66, 156, 31, 189, 40, 33 | 383, 461, 97, 661, 79, 112 |
+| a98c3563 | 75; 300 | 5607 | 99.99%; 98.5% | 89.3% | 464; 1,098 | 12%; 34% | 8.7 | 69, 159, 21, 156, 38, 21 | 243, 471, 146, 277, 77, 245 |
+| a98c3563 | 50; 300 | 5608 | 100%; 96.5% | 82.7% | 578; 1,275 | 20%; 30% | 20.6 | 82, 194, 25, 197, 52, 28 | 172, 396, 64, 669, 83, 102 |
+
+- **We had been wrong to think that the code had become worse.** The product at bd609dc1 is nearly that of the fourth run, which paid 66%. On the same machines it beat the second run's code by ten points. Hosts, or the 15 s more that the network had before its load, matter more than any one change.
+- **The rate is not the limit.** The nodes took 80 to 88 cores at every rate, since the beat shortens until the idle time is spent. At 50 million they sent as many packets a second as at 100, or more, and notaries' consensus took 3.6 a payment. We had expected 75 and 50 to pass with ease.
+- **So the beat is wrong for uneven machines.** The average machine stays a third idle, and the worst, with 7 to 15%, decides the slowest payments. We would next have the beat follow the busiest machine that a committee or a route depends on. That is reasoned, and not tried.
+- **The door's changes cut refusals from 10,460 to 995,** and the start's p99 from 5.4 s to 2.0, on different hosts. [A quorum's pace](a-quorums-pace.md) shows no gain here: the slowest verdicts were no quicker, and a committee now keeps its slow members. Two runs that were to compare it by turns were lost, as the first driver took over 5 s to read the nodes.
+- The moves from crowded machines and the settling rule were still not compared with their absence.
+- The audit of 8.4 million payments took 13 to 20 minutes on eight cores, within a limit of 26 or 28 GiB.
+
+**`outage`** on `meridian` at 55 million (a98c3563, seed 5609) had 22 machines of five cores and one driver, and its power cuts lost unsynced writes. It had no breach in 2.8 million payments, and paid 92.8% of the honest ones.
+It missed both marks of time: 92.5% within a second before the first fault, and 98.2% from 160 s. The second cut took the first notary's machine, which may not have been the busiest. It ran beside the run at 50 million, on other machines of the same cluster.
+
+**`lost-machines`** never became ready, in two tries: see [bug 2100](bugs/2100-national-with-standbys-never-starts.md). All these runs took 510 core-hours.
+
 ## The questions
 
 Each was written before its machines were borrowed.
 
 1. With credits at the door and no beat, what does `national` pay when it is offered its target on 320 cores? Are the machines computing, sending, on their disks or waiting, and which phase is late? Its processes do not fit on one machine. This took 33 core-hours.
 2. With the beat, lines of credit, few committees and gathered votes, does `national` pass at its target on the same 320 cores? `regional` at 30 million fills one machine of 32 cores and its one disk, so that cannot say. This took 37 core-hours.
+3. With extra entries for bursts, a start that is prepared, and leaders that leave a crowded machine, does `national` pay 99% within a second on the same 320 cores? One machine has no hosts that steal from a few nodes only, and no tunnel.
+4. The third run was nearly prompt from its thirtieth second, and its start founded 41 committees and moved 107 leaders. With no such cure while a network settles, is the start short? No run on one machine has shown those foundings.
+5. Does `regional` pass 40 million on 24 machines of four cores? On one machine it passes 30 million with its data in memory, and fails when the one disk that its 480 replicas share stalls. Only separate disks can say.
+6. Were the third and fourth runs worse through our changes, or through their hosts? Do the moves from crowded machines gain anything, and what rate does pass? Only turns on the same machines can say. The same runs measure the drivers' clocks, for bug 4323.
+7. Does `national` with standbys become ready, and pass `lost-machines` at 50 million? Its 8,100 processes do not fit on one machine.
+8. With a committee that keeps its quorum's pace, and a door that outlasts a stall, does `national` pass for 300 s? Does it become ready with standbys, now that pairs do not trade places?
+9. What rate does `national` pass for 300 s, since 100 million missed narrowly twice? We try 75 million.
+10. Does it pass at 50 million, since 75 missed as narrowly as 100? And does `outage` pass on `meridian` at 55 million, with real power cuts that lose unsynced writes?

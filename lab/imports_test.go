@@ -72,6 +72,22 @@ var rules = []rule{
 		packages: []string{"internal/ledger/native/", "internal/ledger/firms/", "internal/ledger/replication/"}, forbidden: []string{"internal/ledger/server/"},
 	},
 	{
+		why:      "what a gateway decides does no I/O",
+		packages: []string{"internal/gateway/clearing", "internal/gateway/iso"}, forbidden: []string{"os/", "net/", "syscall", "github.com/jackc/"},
+	},
+	{
+		why:      "a gateway knows its wallet only by the API and the bank's contract",
+		packages: []string{"internal/gateway/"}, forbidden: roles,
+	},
+	{
+		why:      "only a gateway needs a database",
+		packages: []string{"client/", "protocol/", "internal/"}, except: []string{"internal/gateway"}, forbidden: []string{"github.com/jackc/"},
+	},
+	{
+		why:      "a hub needs nothing of ours",
+		packages: []string{"examples/iso20022/"}, forbidden: []string{"client/", "protocol/", "internal/", "lab/"},
+	},
+	{
 		why: "what every role stands on knows none of them",
 		packages: []string{
 			"internal/config/", "internal/directory/", "internal/flow/", "internal/link/", "internal/node/", "internal/storage/", "internal/text/",

@@ -23,6 +23,7 @@ var mayGoUnread = map[string]string{
 	"admin.checkWritable":  "a start meets the same error",
 	"admin.readMachine":    "it reports no time of the machine",
 	"backup.borrowOnce":    "the first error stands",
+	"backup.growing":       "the file is copied, and not linked",
 	"backup.put":           "the file is copied afresh",
 	"backup.scrub":         "the file is copied afresh",
 	"cli.isDirectoryOf":    "the flag is refused",

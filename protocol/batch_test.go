@@ -9,6 +9,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 func signedBy(keys, n int) (checks []Check) {
@@ -56,6 +58,7 @@ func oddChecks() (checks []Check) {
 
 // Nodes must agree on a signature, whether they check it alone or in a batch.
 func TestABatchAgreesWithTheLibrary(t *testing.T) {
+	slow.Medium(t)
 	r, good, suspects := rand.New(rand.NewPCG(1, 1)), signedBy(3, 6), oddChecks()
 	for range 1000 {
 		c := good[r.IntN(len(good))]

@@ -110,6 +110,18 @@ func (p *Postbox) read(k *letterKey, payment PaymentID, escrow EscrowID, letter,
 	return ok && wire.Unmarshal(plain, content) == nil
 }
 
+// Expect works out the key for letters from a writer to a reader before the first of them, if we hold either. That takes as long as a payment.
+func (p *Postbox) Expect(writer, reader PublicKey) {
+	for _, own := range p.held {
+		switch own.Public() {
+		case writer:
+			p.between(writer, reader, own, reader)
+		case reader:
+			p.between(writer, reader, own, writer)
+		}
+	}
+}
+
 // between returns nil if the peer's key is not one that anybody can hold.
 func (p *Postbox) between(writer, reader PublicKey, own PrivateKey, peer PublicKey) *letterKey {
 	if k := p.shared[[2]PublicKey{writer, reader}]; k != nil {

@@ -45,9 +45,13 @@ func (m *Echo) Code(c *wire.Coder) {
 }
 
 // A Departure ends each write to a link, and says when that left, by a steady clock of the sender's that may start anywhere.
-type Departure struct{ At time.Duration }
+// Ports are those of the connection as the sender sees it, the dialler's first. If the receiver sees others, something may be ending TCP between them.
+type Departure struct {
+	At    time.Duration
+	Ports uint64
+}
 
-func (m *Departure) Code(c *wire.Coder) { c.Fields(&m.At) }
+func (m *Departure) Code(c *wire.Coder) { c.Fields(&m.At, &m.Ports) }
 
 // Narrow is a connector's word that it has universal money at stake, and that its news must not wait behind much.
 // It asks a leader or a wallet to keep no more than Bytes on their way to it, until the link ends. Zero lifts that.

@@ -61,9 +61,10 @@ type Leading struct {
 	// Fragile says that it has demoted replicas, and can spare no other. Its failover is then longer by ReplicaRestart.
 	Fragile bool
 	Lone    bool // It is the only voter, however many replicas the directory lists.
+	GoesOn  bool // Only those two have changed, so nothing need be sent again.
 }
 
-func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term, &m.Era, &m.Fragile, &m.Lone) }
+func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term, &m.Era, &m.Fragile, &m.Lone, &m.GoesOn) }
 
 // A Request is a command or a read. All are safe to repeat. A replica that does
 // not lead ignores them, except for GetStatus, Export and ExportBalances.
@@ -410,10 +411,11 @@ type History struct {
 	Limit    int     // The ledger may send fewer, or none, and still have More.
 	Since    Instant // The ledger may leave out what settled before this,
 	Until    Instant // and, unless this is zero, what settled then or later.
+	Only     *Sieve
 }
 
 func (m *History) Code(c *wire.Coder) {
-	c.Fields(&m.Account, &m.From, &m.Backward, &m.Limit, &m.Since, &m.Until)
+	c.Fields(&m.Account, &m.From, &m.Backward, &m.Limit, &m.Since, &m.Until, wire.Optional(&m.Only))
 }
 
 // Executions reads a Page of the universal escrows that an account paid and that

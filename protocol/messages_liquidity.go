@@ -10,6 +10,7 @@ func init() {
 	wire.Register[Room](83)
 	wire.Register[Limits](173)
 	wire.Register[Pledge](174)
+	wire.Register[Crowded](197)
 }
 
 // Room tells a wallet where it can expect a yes without asking. A connector sends one for each
@@ -37,6 +38,15 @@ const Lightness = 32
 func (m *Room) Code(c *wire.Coder) {
 	c.Fields(&m.Ledger, &m.Room, &m.Share, &m.Prompt, &m.Excess, &m.Paused, &m.Capped, &m.Small)
 }
+
+// Crowded is a connector's word that its machine is short of CPU. Percent is how much of its time is not idle, in which stolen time counts twice.
+// It stands for CrowdedFor.
+type Crowded struct{ Percent uint64 }
+
+// CrowdedFor outlasts the relief that a machine gets as payments leave it.
+const CrowdedFor = 15 * time.Second
+
+func (m *Crowded) Code(c *wire.Coder) { c.Fields(&m.Percent) }
 
 // Limits has the largest and the longest payments that a connector takes. It comes just before each Listing, and stands for as long as that.
 type Limits struct {

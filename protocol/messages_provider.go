@@ -66,6 +66,12 @@ const MaxPrefixes = 32
 func (m *Pool) Code(c *wire.Coder) { c.Fields(&m.Account, &m.Prefix) }
 
 // ListAccounts reads the Balances of the accounts that the wallet owns, or for the operator of all: the numbered ones by number, and then the rest by name.
-type ListAccounts struct{ After string }
+type ListAccounts struct {
+	After string
+	// Unless both are zero, the wallet may be given an old page, with only names and amounts. Its cursor is at least From,
+	// and nothing beyond that has settled before Since.
+	From  uint64
+	Since Instant
+}
 
-func (m *ListAccounts) Code(c *wire.Coder) { c.Fields(&m.After) }
+func (m *ListAccounts) Code(c *wire.Coder) { c.Fields(&m.After, &m.From, &m.Since) }

@@ -21,6 +21,8 @@ const (
 	MaxRowKey = 64
 	// RowCost is what a row counts for in its firm's quota, beyond its key and value.
 	RowCost = 64
+	// Shelf begins the keys of the rows that take none of the quota, and that only a List with a Before reads.
+	Shelf = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff"
 )
 
 // Lead is the command by which a process becomes its firm's one writer. It takes effect only if After is the
@@ -98,9 +100,16 @@ type List struct {
 	// Since, unless it is zero, asks instead for the rows that Writes have changed since the one with this Sequence. Those that
 	// are deleted come empty. The answer's Sequence is that of the last Write that it covers. It is NotFound if the ledger has forgotten them.
 	Since uint64
+	// Before, unless it is empty, asks instead for at most Limit of the rows between After and itself, the last first if Backward.
+	Before   []byte
+	Backward bool
+	Limit    int
 }
 
-func (m *List) Code(c *wire.Coder) { c.Fields(&m.After, &m.Since) }
+func (m *List) Code(c *wire.Coder) { c.Fields(&m.After, &m.Since, &m.Before, &m.Backward, &m.Limit) }
+
+// Shelved reports whether a row's key is on the Shelf.
+func Shelved(key []byte) bool { return len(key) > len(Shelf) && string(key[:len(Shelf)]) == Shelf }
 
 // Rows answers List.
 type Rows struct {

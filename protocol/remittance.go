@@ -98,10 +98,19 @@ type Annex struct {
 	Parties  *Parties
 	Original *Original
 	Name     string // Unless empty, the payment is only for a holder of that name.
+	Sent     *Sent  // Only beside Parties.
 }
 
+// A Sent is what a receiver's provider needs for its regulator, and cannot see from the last hop. It is only the origin's word.
+type Sent struct {
+	Amount     Amount   // What the sender paid on its own ledger, with fees.
+	Connectors []string // Those between the Invitation's ledgers.
+}
+
+func (s *Sent) Code(c *wire.Coder) { c.Fields(&s.Amount, &s.Connectors) }
+
 func (a *Annex) Code(c *wire.Coder) {
-	c.Fields(wire.Optional(&a.Parties), wire.Optional(&a.Original), &a.Name)
+	c.Fields(wire.Optional(&a.Parties), wire.Optional(&a.Original), &a.Name, wire.Optional(&a.Sent))
 }
 
 // Proves reports whether an annex, which may be nil, has the party data that a payment commits to,

@@ -23,7 +23,7 @@ type Submit struct {
 	Signature Signature // Of the Answers of its tree's root.
 	Fast      bool      // Members should vote for the root, and not wait for the log.
 	Carrier   int       // The member who sends the ledgers their Leaves, and the log a batch that gets no seal.
-	Gather    bool      // The carrier sends the ledgers all the votes together, as Seals, so the others need send them none.
+	Gather    bool      // One member sends the ledgers all the votes together, as Seals or Verdicts, so the others need send them none.
 }
 
 func (m *Submit) Code(c *wire.Coder) {
@@ -210,9 +210,8 @@ func (e *Excerpt) Leaves() (root Hash, leaves []Leaf) {
 	if e.Size > MaxAnswers || len(e.Lines) == 0 || len(e.Lines) != len(e.Verdicts) {
 		return root, nil
 	}
-	var nodes [2 * MaxAnswers]Hash
 	var levels [MaxAnswerPath + 1][]Hash
-	tree, free := Tree(levels[:0]), nodes[:]
+	tree, free := Tree(levels[:0]), make([]Hash, 2*max(e.Size, 1)+MaxAnswerPath)
 	for size := max(e.Size, 1); len(tree) == 0 || len(tree[len(tree)-1]) > 1; size = (size + 1) / 2 {
 		tree, free = append(tree, free[:size]), free[size:]
 	}

@@ -107,6 +107,9 @@ const (
 // Approved is the one answer to a screening that lets a payment go on.
 const Approved State = "approved"
 
+// Pending answers a reserve or a screening that the core has yet to decide. The wallet asks again, and its other calls do not wait.
+const Pending State = "pending"
+
 // The refusals that a wallet passes on. It takes any other for Declined.
 const (
 	UnknownAccount    = "unknown_account"

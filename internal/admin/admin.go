@@ -18,6 +18,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/treasury"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/node/shortage"
 	"example.com/relay/protocol"
 )
 
@@ -38,7 +39,7 @@ type server struct {
 	shell   atomic.Pointer[node.Shell] // Nil while the node is opening its disk.
 	config  atomic.Pointer[config.Node]
 	life    atomic.Pointer[life]
-	diskLow atomic.Bool
+	disks   atomic.Pointer[shortage.List]
 
 	treasury *treasury.Keeper // It has nothing to keep unless the node is a connector.
 

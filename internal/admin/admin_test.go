@@ -7,10 +7,12 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 func TestAWalletStopsThoughItsDiskHangs(t *testing.T) {
+	slow.Medium(t)
 	network := &config.Directory{
 		Format: config.Format, Ledgers: []config.Ledger{{ID: "A"}},
 		Members: []config.Member{

@@ -78,6 +78,8 @@ func metrics(s *Status) *sheet {
 		m.connector(s.Connector)
 	case s.Wallet != nil:
 		m.wallet(s.Wallet)
+	case s.Gateway != nil:
+		m.gateway(s.Gateway)
 	}
 	return m
 }
@@ -96,6 +98,7 @@ func (m *sheet) ledger(s *ledger.Status) {
 	m.counter("ledger_floor", "The last cursor that is beyond the horizon.", s.Floor, "ledger", s.ID)
 	m.counter("ledger_archived", "The last cursor that has left the replica's own store.", s.Archived, "ledger", s.ID)
 	m.flag("ledger_archive_fault", "Whether the replica's archive cannot be written, or read.", s.ArchiveFault != "", "ledger", s.ID)
+	m.flag("ledger_floor_waits", "Whether the ledger archives nothing more, since its time was set back.", !s.FloorWaitsUntil.IsZero(), "ledger", s.ID)
 	m.flag("ledger_archive_lacks", "Whether there are volumes that the replica's archive has never had.", s.ArchiveLacks, "ledger", s.ID)
 	m.counter("ledger_revoked_heads", "Heads that it lacked, signed by a key that was revoked.", s.RevokedHeads, "ledger", s.ID)
 	m.gauge("ledger_awaited_connectors", "Connectors that must report before a restored ledger takes new payments.", float64(len(s.Awaited)), "ledger", s.ID)

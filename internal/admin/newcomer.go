@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 )
@@ -21,24 +22,30 @@ const (
 // A replica's firm is announced by its wallet.
 func (s *server) announce() {
 	for said := (time.Time{}); node.Sleep(s.ctx, announceEvery); {
-		shell, c := s.shell.Load(), s.config.Load()
-		met, refusing := shell.Reception()
-		lonely := !met && c.Self().Role != config.Replica && !shell.Waits() && c.Network.Signed != nil
-		if lonely {
-			_ = shell.Post(s.ctx, node.Announce{}) // There is another turn.
+		if s.lonely() {
+			_ = s.shell.Load().Post(s.ctx, node.Announce{}) // There is another turn.
 		}
-		switch {
-		case time.Since(said) < remindEvery:
-			continue
-		case len(refusing) > 0:
-			slog.Warn("waiting to be admitted", "cause", refusedBy(refusing))
-		case lonely && time.Since(s.started) > lonelyAfter && hasOthers(c):
-			slog.Warn("waiting to reach another firm", "cause", "no other firm's node has answered: check that this machine can reach their addresses in the directory")
-		default:
-			continue
+		if a := s.admission(); a.Waiting != "" && time.Since(said) >= remindEvery {
+			slog.Warn("waiting "+a.Waiting, "cause", a.Cause)
+			said = time.Now()
 		}
-		said = time.Now()
 	}
+}
+
+func (s *server) lonely() bool {
+	shell, c := s.shell.Load(), s.config.Load()
+	met, _ := shell.Reception()
+	return !met && c.Self().Role != config.Replica && !shell.Waits() && c.Network.Signed != nil
+}
+
+func (s *server) admission() (a client.Admission) {
+	switch a.Met, a.RefusedBy = s.shell.Load().Reception(); {
+	case len(a.RefusedBy) > 0:
+		a.Waiting, a.Cause = client.ToBeAdmitted, refusedBy(a.RefusedBy).Error()
+	case s.lonely() && time.Since(s.started) > lonelyAfter && hasOthers(s.config.Load()):
+		a.Waiting, a.Cause = client.ToReachAnotherFirm, "no other firm's node has answered: check that this machine can reach their addresses in the directory"
+	}
+	return a
 }
 
 func hasOthers(c *config.Node) bool {

@@ -6,8 +6,10 @@ import (
 	"runtime/debug"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
+	"example.com/relay/internal/gateway"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/link"
@@ -34,13 +36,15 @@ type Status struct {
 	Shortages    shortage.List `json:"shortages,omitempty"`     // What has run out, or is about to.
 	LogDropped   uint64        `json:"log_dropped,omitempty"`   // Lines that could not be written.
 	OtherRelease []string      `json:"other_release,omitempty"` // The peers that it cannot link with, for their version.
-	RefusedBy    []string      `json:"refused_by,omitempty"`    // The peers that do not take it for a member.
+
+	Admission client.Admission `json:"admission"`
 
 	// A standby has none of these, and any other node has one.
 	Ledger    *ledger.Status    `json:"ledger,omitempty"`
 	Notary    *notary.Status    `json:"notary,omitempty"`
 	Connector *connector.Status `json:"connector,omitempty"`
 	Wallet    *wallet.Status    `json:"wallet,omitempty"`
+	Gateway   *gateway.Status   `json:"gateway,omitempty"`
 }
 
 // release is set by the linker, in the archives of one.
@@ -66,7 +70,7 @@ func (s *server) status(ctx context.Context) (*Status, error) {
 	return inspect(ctx, s, func(now protocol.Instant, core node.Core) *Status {
 		status.Now, status.StandingBy = now.Time(), s.shell.Load().Waits()
 		status.OtherRelease = s.shell.Load().OtherRelease()
-		_, status.RefusedBy = s.shell.Load().Reception()
+		status.Admission = s.admission()
 		status.Shortages, status.LogDropped = s.shortages(now, core), stderr().dropped.Load()
 		if why := s.why(now, core); why != nil {
 			status.Ready, status.Unready = false, why.Error()
@@ -92,6 +96,9 @@ func (s *server) unready(ctx context.Context) (why, err error) { return inspect(
 
 // why says why a node is unready, or is nil.
 func (s *server) why(_ protocol.Instant, core node.Core) error {
+	if why := s.shell.Load().Displaced(); why != nil {
+		return why
+	}
 	type judge interface{ Unready() error }
 	why := core.(judge).Unready()
 	if duty, ok := s.shell.Load().Duty().(judge); ok && why == nil {

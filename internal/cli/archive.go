@@ -7,17 +7,17 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/storage/segment"
 	"example.com/relay/protocol"
 )
 
 func archiveCommand() *cobra.Command {
-	group := &cobra.Command{Use: "archive", Short: "Check what a node has moved beyond its horizon", GroupID: GroupFirms, Args: cobra.NoArgs}
+	group := &cobra.Command{Use: "archive", Short: "Check or move what a node has moved beyond its horizon", GroupID: GroupFirms, Args: cobra.NoArgs}
 	group.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() } // Or a misspelt task would pass for success.
-	group.AddCommand(verifyArchiveCommand(), adoptArchiveCommand())
+	group.AddCommand(verifyArchiveCommand(), moveArchiveCommand(), adoptArchiveCommand())
 	return group
 }
 
@@ -25,11 +25,12 @@ func verifyArchiveCommand() *cobra.Command {
 	var want segment.Expected
 	var trusted, ends []string
 	var retention time.Duration
+	var settings func() (config.Store, error)
 	cmd := &cobra.Command{
-		Use: "verify FOLDER...", Short: "Check an archive, offline, against the identities that you trust",
+		Use: "verify FOLDER|URL...", Short: "Check an archive, offline, against the identities that you trust",
 		Long: `Read every file of an archive, and name the first that is changed, missing or out
-of place. Name each folder to which parts of it have been moved, too. It needs no
-configuration and no network, and writes nothing.
+of place. Name each folder to which parts of it have been moved, too. It writes
+nothing, and for a folder it needs no configuration and no network.
 
 An archive cannot show that its last volumes are missing. To find that too, give
 --through the cursor that its replica's status has as "archived".
@@ -55,7 +56,15 @@ to find that a committee is missing altogether.`,
 			if err != nil {
 				return err
 			}
-			closings, err := verifyClosings(folders, want, through)
+			store, err := settings()
+			if err != nil {
+				return err
+			}
+			disk, err := mountAll(cmd, store, folders)
+			if err != nil {
+				return err
+			}
+			closings, err := verifyClosings(disk, folders, want, through)
 			if err != nil {
 				return err
 			}
@@ -63,7 +72,7 @@ to find that a committee is missing altogether.`,
 			if len(closings) > 0 {
 				volumes.After, volumes.Through = 0, 0
 			}
-			found, err := segment.VerifyArchive(vfs.Default, folders, volumes)
+			found, err := segment.VerifyArchive(disk, folders, volumes)
 			if err != nil {
 				return err
 			}
@@ -87,6 +96,7 @@ to find that a committee is missing altogether.`,
 			return nil
 		},
 	}
+	settings = storeFlag(cmd)
 	cmd.Flags().StringArrayVar(&trusted, "trust", nil, "an `identity` that may have signed it, alone or as NAME=IDENTITY; give it once for each")
 	cmd.Flags().Uint64Var(&want.After, "after", 0, "the `cursor` up to which volumes are not expected to be here")
 	cmd.Flags().StringArrayVar(&ends, "through", nil, "a `cursor` that the volumes must reach, or a deadline that closings must, alone or as COMMITTEE=DEADLINE")

@@ -8,17 +8,21 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/storage/backup"
 )
 
 func backupCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "backup CONFIG FOLDER", Short: "Back up a replica while it runs, copying little but what is new",
+		Use: "backup CONFIG FOLDER|URL", Short: "Back up a replica while it runs, copying little but what is new",
 		Long: `Make a backup of a replica in FOLDER, or bring the one there up to date. Run it
 on the replica's machine, as its user. The replica may be running or stopped.
 
 The backup has all that the replica had when the command began. The earlier one
-is replaced only once the new one has been checked. "relay ledger restore" takes FOLDER.`,
+is replaced only once the new one has been checked. "relay ledger restore" takes FOLDER.
+
+In a store, which an s3:// URL names, it keeps the last two backups. If the archive
+is in a store too, it first sends any volumes that are still on their way there.`,
 		Example: "  relay ledger backup kenya.b/node.toml /mnt/backups/kenya",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -27,9 +31,12 @@ is replaced only once the new one has been checked. "relay ledger restore" takes
 				return err
 			}
 			yieldCPU()
-			r, err := backup.Take(c, args[1])
+			r, err := takeBackup(cmd, c, args[1])
 			for _, name := range r.Damaged {
 				fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s had changed in the last backup, so look to its disk\n", name)
+			}
+			if r.Unpruned != nil {
+				cmd.PrintErrln("warning: older backups could not be deleted:", r.Unpruned)
 			}
 			if err == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s goes to cursor %d, at %s. Copied %.1f MB, and kept %.1f MB that it had.\n",
@@ -56,18 +63,28 @@ func yieldCPU() {
 }
 
 func verifyHistoryCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "verify FOLDER", Short: "Check a backup, or a stopped replica's data, for damage",
+	var settings func() (config.Store, error)
+	cmd := &cobra.Command{
+		Use: "verify FOLDER|URL", Short: "Check a backup, or a stopped replica's data, for damage",
 		Long: `Read all of a backup, of a stopped replica's data folder, or of the closed files
 in a copy of its folder "history". It names a file that is changed, missing or out
 of place. It needs no configuration, and changes nothing in FOLDER. For a data
-folder it needs temporary space for a copy of the log.
+folder it needs temporary space for a copy of the log, and for a URL of it all.
 
 History is signed only when it moves to the archive, which "relay archive verify" checks.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			r, err := backup.Verify(args[0])
-			if err == nil && r.Whole {
+			store, err := settings()
+			if err != nil {
+				return err
+			}
+			folder, done, err := fetchBackup(cmd, store, args[0], os.TempDir())
+			if err != nil {
+				return err
+			}
+			defer done()
+			r, err := backup.Verify(folder)
+			if err = naming(err, folder, args[0]); err == nil && r.Whole {
 				fmt.Fprintln(cmd.OutOrStdout(), "Its log, its balances and its history are sound.")
 			}
 			switch out := cmd.OutOrStdout(); {
@@ -86,4 +103,6 @@ History is signed only when it moves to the archive, which "relay archive verify
 			return err
 		},
 	}
+	settings = storeFlag(cmd)
+	return cmd
 }

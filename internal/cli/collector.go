@@ -33,17 +33,21 @@ const (
 	keepWarm    = 5 * time.Minute
 	// smallHeap is the largest that is ever given less than the usual room. A larger one takes too long to collect when work comes suddenly.
 	smallHeap = 32 << 20
+	// A node is busy once it has made busyGarbage, at briskGarbage a second or more.
+	busyGarbage, briskGarbage = 8 << 20, 2 << 20
 )
 
 var pacing sync.Once
 
-// paceCollector leaves the collector alone if the operator has set GOGC. With huge, the heap is given huge pages once the node is busy.
-func paceCollector(huge bool) {
+// paceCollector leaves the collector alone if the operator has set GOGC. The heap is given huge pages once the node is busy.
+func paceCollector(small bool) {
 	pacing.Do(func() {
-		c := &collector{percent: usualPercent, most: min(runtime.GOMAXPROCS(0)*roomPerThread, mostRoom), busy: func() {}}
-		if huge {
-			c.busy = sync.OnceFunc(reserveHugeHeap(2 * c.most))
+		c := &collector{percent: usualPercent, most: min(runtime.GOMAXPROCS(0)*roomPerThread, mostRoom)}
+		huge := 2 * c.most
+		if small {
+			huge = 2 * smallHeap
 		}
+		c.busy = sync.OnceFunc(reserveHugeHeap(huge))
 		if os.Getenv("GOGC") != "" {
 			c.busy()
 			return
@@ -67,6 +71,7 @@ type collector struct {
 	allocated uint64
 	scanned   uint64      // Of the live heap.
 	lull      *time.Timer // For a look when there has been no collection.
+	brisk     uint64      // The garbage of its present spell of work.
 	busy      func()
 }
 
@@ -89,9 +94,11 @@ func (c *collector) look() {
 			debug.FreeOSMemory() // Go would do that only after the next collection, which may be minutes away.
 		}
 	}
+	if c.brisk >= busyGarbage {
+		c.busy()
+	}
 	switch {
 	case c.percent > usualPercent:
-		c.busy()
 		c.lull.Reset(2 * quietEvery)
 	case c.percent > leastPercent:
 		c.lull.Reset(quietEvery / 3)
@@ -116,6 +123,9 @@ func (c *collector) review(now time.Time, live, allocated uint64) bool {
 		if live < smallHeap {
 			want = int(min(max(100*garbage(quietEvery)/float64(max(live, 1)), leastPercent), usualPercent))
 		}
+	}
+	if c.brisk += allocated - c.allocated; garbage(time.Second) < briskGarbage {
+		c.brisk = 0
 	}
 	c.last, c.allocated = now, allocated
 	// It grows by steps, so that one burst, such as reading the directory, leaves little behind.

@@ -88,7 +88,7 @@ func (s *signing) edit(cmd *cobra.Command, args []string, change func([]string) 
 	if err = config.WriteDirectory(s.directory, next); err == nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "%s has %d members.\n", s.directory, len(config.DirectoryOf(next).Members))
 	}
-	return err
+	return cmp.Or(err, s.doubt)
 }
 
 // keeper returns the key of the directory's keeper. Whoever starts a directory becomes that.
@@ -137,6 +137,10 @@ func (s *signing) add(paths []string) (*protocol.Directory, error) {
 			if directory.Contradicts(&e, others) {
 				return nil, fmt.Errorf("%s contradicts another entry of %s, so one was made from an old copy: "+
 					`the firm must run "relay keys sign %[2]s" where its directory has the other`, path, e.Name)
+			}
+			if directory.MayContradict(&e, others) {
+				s.doubt = fmt.Errorf("the later of %s and another entry of %s stands, with its revocations, but they do not show whether one was made from an old copy: "+
+					`the firm must run "relay keys sign %[2]s" with the --config of a node that has kept running`, path, e.Name)
 			}
 			if a := s.listed.Firm(e.Name).Admission; a != nil && a.Admitted && a.Identity == e.Identity {
 				continue

@@ -49,7 +49,7 @@ var forms = []string{
 }
 
 // elsewhere has the commands that need real nodes or their data. Some other test must give each of their flags.
-var elsewhere = regexp.MustCompile(`^(demo|up|console|verify|open|issue|redeem|transfer|book|bank|archive|ledger|notary|connector|wallet|completion|admin (drained|stop|wind-up))\b`)
+var elsewhere = regexp.MustCompile(`^(demo|up|console|verify|open|issue|redeem|transfer|book|bank|archive|ledger|notary|connector|wallet|gateway|completion|admin (drained|stop|wind-up))\b`)
 
 // harmless has the flags that may leave a form's outcome as it is, with the reason.
 var harmless = map[string]string{

@@ -26,6 +26,7 @@ type signing struct {
 	heard           []protocol.Entry // By nodes, which may have been stolen.
 	refused         []protocol.Entry // By their reloads.
 	revokes         bool
+	doubt           error // Why a change that has been written may not be what its firm meant.
 }
 
 const aboutConfig = "also follow the firm's entry as the node configured in this `file` has it"

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -12,7 +13,6 @@ import (
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/migrate"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/storage/backup"
 	"example.com/relay/protocol"
 )
 
@@ -58,12 +58,13 @@ func restoreCommand() *cobra.Command {
 	var o ledger.RestoreOptions
 	var lostSince string
 	cmd := &cobra.Command{
-		Use: "restore CONFIG [BACKUP...]", Short: "Begin a new era from the longest log that is left, and declare what is lost",
+		Use: "restore CONFIG [BACKUP|URL...]", Short: "Begin a new era from the longest log that is left, and declare what is lost",
 		Long: `Begin a new era on one stopped replica. It takes the longest log among the
 replica's own and the backups, and declares the loss of all that came after it.
 If that copy is damaged, or any does not open or has a log that is cut short,
 it changes nothing until you choose.
 A backup is a copy of any replica's data folder, or of the folder "replica" in it.
+One in a store is fetched into the data folder first, and needs that much more room.
 
 Stop every replica of the ledger first, and be sure that none is left running
 elsewhere. Afterwards the others must start with empty data folders.
@@ -83,14 +84,23 @@ No backup is changed, and what is replaced is kept in the data folder.`,
 				return err
 			}
 			world, out := node.Real(), cmd.OutOrStdout()
-			o.From, o.Now = args[1:], world.Now()
-			for i, folder := range o.From {
-				if o.From[i], err = backup.Find(folder); err != nil {
+			urls := map[string]string{} // By the folders into which they are fetched.
+			for _, place := range args[1:] {
+				folder, done, err := fetchBackup(cmd, c.StoreSettings(), place, c.Resolve(c.Data))
+				if err != nil {
 					return err
 				}
+				defer done()
+				if o.From = append(o.From, folder); config.IsStore(place) {
+					urls[folder] = place
+				}
 			}
+			o.Now = world.Now()
 			o.Convert = func(folder string) error { return migrate.Folder(c, world.Disk, folder) }
-			o.Looked = func(s ledger.Source) { printSource(out, s) }
+			o.Looked = func(s ledger.Source) {
+				s.Folder = cmp.Or(urls[s.Folder], s.Folder)
+				printSource(out, s)
+			}
 			rand.Read(o.Seed[:])
 			era, err := ledger.Restore(c, world.Disk, o)
 			if err == nil {

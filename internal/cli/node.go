@@ -88,7 +88,7 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 				}
 			}
 			load := func() (*config.Node, error) {
-				paceCollector(role != config.Connector && role != config.Client) // Those are many and small, and huge pages would add a tenth to each.
+				paceCollector(role == config.Connector || role == config.Client)
 				c, err := config.Load(args[0])
 				if err == nil && c.Self().Role != role {
 					return nil, fmt.Errorf("%s: the directory lists %s as a %s, and this command is for a %s",
@@ -162,6 +162,10 @@ func checkCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) (problems error) {
 			for _, path := range paths {
+				if config.IsGateway(path) {
+					problems = errors.Join(problems, checkGateway(cmd, path))
+					continue
+				}
 				c, err := config.Load(path)
 				if err == nil {
 					err = checkStart(c)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/closings/closing"
+	"example.com/relay/internal/storage/objects"
 	"example.com/relay/internal/storage/segment"
 	"example.com/relay/protocol"
 )
@@ -38,7 +40,7 @@ func rereadIn(every time.Duration) int {
 func notaryBackupCommand() *cobra.Command {
 	var every time.Duration
 	cmd := &cobra.Command{
-		Use: "backup CONFIG FOLDER", Short: "Back up a notary while it runs, copying only what is new",
+		Use: "backup CONFIG FOLDER|URL", Short: "Back up a notary while it runs, copying only what is new",
 		Long: `Copy a notary's seats and closings to FOLDER, or bring the backup there up to date.
 Run it on the notary's machine, as its user. The notary may be running or stopped.
 
@@ -53,15 +55,21 @@ The notary's keys and settings are not copied. "relay notary restore" takes FOLD
 			if err != nil {
 				return err
 			}
-			pass, err := notary.Backup(c, vfs.Default, args[1], rereadIn(every))
+			disk, archive, err := notaryDisk(cmd, c, args[1:])
 			if err != nil {
 				return err
 			}
-			lock, err := vfs.Default.Lock(vfs.Default.PathJoin(args[1], "backup-lock"))
+			pass, err := notary.Backup(c, disk, archive, args[1], rereadIn(every))
 			if err != nil {
-				return fmt.Errorf("is another backup being made in %s? %w", args[1], err)
+				return err
 			}
-			defer lock.Close()
+			if !config.IsStore(args[1]) { // There no run can spoil another's work.
+				lock, err := disk.Lock(disk.PathJoin(args[1], "backup-lock"))
+				if err != nil {
+					return fmt.Errorf("is another backup being made in %s? %w", args[1], err)
+				}
+				defer lock.Close()
+			}
 			for {
 				r, err := pass()
 				if r.Mended > 0 {
@@ -93,7 +101,7 @@ The notary's keys and settings are not copied. "relay notary restore" takes FOLD
 
 func notaryRestoreCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "restore CONFIG FOLDER", Short: "Give a notary that has lost its data folder what its backup holds",
+		Use: "restore CONFIG FOLDER|URL", Short: "Give a notary that has lost its data folder what its backup holds",
 		Long: `Put back a notary's seats and closings. Then start it as usual. It signs nothing
 until it has caught up with the other members, so it cannot contradict what it signed
 after the backup was made.`,
@@ -103,7 +111,11 @@ after the backup was made.`,
 			if err != nil {
 				return err
 			}
-			closings, err := notary.Restore(c, vfs.Default, args[1])
+			disk, archive, err := notaryDisk(cmd, c, args[1:])
+			if err != nil {
+				return err
+			}
+			closings, err := notary.Restore(c, disk, archive, args[1])
 			if err == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "Closings put back: %d. Start the notary, and it catches up with the other members.\n", closings)
 			}
@@ -112,9 +124,16 @@ after the backup was made.`,
 	}
 }
 
+// notaryDisk returns one that has a notary's backup on it, and the store of its archive, if that has one.
+func notaryDisk(cmd *cobra.Command, c *config.Node, backup []string) (vfs.FS, objects.Store, error) {
+	disk, err := mountAll(cmd, c.StoreSettings(), backup)
+	archive, unopened := objects.OpenArchive(cmd.Context(), c, vfs.Default)
+	return disk, archive, cmp.Or(err, unopened)
+}
+
 // verifyClosings checks those in some folders. Each committee's must reach its own deadline, or else want.Through.
-func verifyClosings(folders []string, want segment.Expected, through map[protocol.CommitteeID]protocol.Instant) ([]closing.Report, error) {
-	reports, err := closing.Verify(vfs.Default, folders, want.Trusted, protocol.Instant(want.After))
+func verifyClosings(disk vfs.FS, folders []string, want segment.Expected, through map[protocol.CommitteeID]protocol.Instant) ([]closing.Report, error) {
+	reports, err := closing.Verify(disk, folders, want.Trusted, protocol.Instant(want.After))
 	if err != nil {
 		return nil, err
 	}

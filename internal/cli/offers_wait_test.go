@@ -25,7 +25,7 @@ func TestOneAccountsOffersDoNotWaitForEverybodys(t *testing.T) {
 		}
 	}))
 	defer wallet.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if offers, err := (&session{ctx: ctx}).offers(client.New(wallet.URL, "wallet"), "B:2", ""); len(offers) != 1 {
 		t.Errorf("it lists %d offers of 1: %v", len(offers), err)

@@ -19,7 +19,7 @@ var pathArgument = regexp.MustCompile(`^\[?(FOLDER|BACKUP|FILE|CONFIG|ENTRY|RECE
 func refuseURLs(cmd *cobra.Command, args []string) (err error) {
 	words := strings.Fields(cmd.Use)
 	for i, arg := range args {
-		if word := words[min(i+1, len(words)-1)]; pathArgument.MatchString(word) {
+		if word := words[min(i+1, len(words)-1)]; pathArgument.MatchString(word) && !(strings.Contains(word, "|URL") && config.IsStore(arg)) {
 			err = errors.Join(err, config.CheckLocal(arg))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/relay/internal/cli/payroll"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // readPayroll reads as a dry run does.
@@ -116,6 +117,7 @@ func wantRead(t *testing.T, files map[string]string, assets ...string) {
 }
 
 func TestNoRowOfAPayrollChangesAnothersAmount(t *testing.T) {
+	slow.Medium(t)
 	amounts := []string{"45,000", "45.000", "38,00", "38.00", "38,0000", "1250,500", "1250.500", "0,5", "0.5", "1,250.50", "1.250,50", "1,250,000", "1.250.000", "7"}
 	for _, ledger := range []string{"japan", "kenya", "kuwait"} {
 		for _, own := range amounts {

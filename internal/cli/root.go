@@ -76,6 +76,9 @@ func Main(more ...*cobra.Command) int {
 	return exit.Status
 }
 
+// Commands is the tree of commands, for the manual's reference.
+func Commands() *cobra.Command { return rootCommand(new(bool)) }
+
 // rootCommand sets understood once a command line has passed the checks that all commands share.
 func rootCommand(understood *bool, more ...*cobra.Command) *cobra.Command {
 	root := &cobra.Command{
@@ -106,6 +109,7 @@ func rootCommand(understood *bool, more ...*cobra.Command) *cobra.Command {
 	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand(), bookCommand())
 	root.AddCommand(keygenCommand(), keysCommand(), directoryCommand(), checkCommand(), adminCommand(), archiveCommand(), liquidityCommand(), deskCommand(), versionCommand())
 	root.AddCommand(nodeCommands()...)
+	root.AddCommand(gatewayCommand())
 	root.AddCommand(more...)
 	root.InitDefaultCompletionCmd()
 	refuseUnknown(root)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
@@ -42,7 +43,7 @@ func statusCommand() *cobra.Command {
 		}
 		p, err := wallet.Trace(s.ctx, args[0], args[1])
 		if refused(err, protocol.NotFound) && new(protocol.PaymentID).UnmarshalText([]byte(args[1])) == nil {
-			return s.find(wallet, args[0], args[1])
+			return s.find(wallet, args[0], args[1], client.Filter{})
 		} else if err != nil {
 			return err
 		}

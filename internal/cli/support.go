@@ -56,18 +56,20 @@ func (f *filterFlags) filter(money currencies, account string) (_ client.Filter,
 
 func findCommand() *cobra.Command {
 	var s session
+	var period client.Filter
 	cmd := &cobra.Command{Use: "find LEDGER|ACCOUNT ID", Short: "Find a payment by the id on a statement or a receipt, and explain it", Args: cobra.ExactArgs(2), GroupID: GroupPayments}
+	periodFlags(cmd, &period.From, &period.Until)
 	return s.unhurried(s.provider(cmd, func(wallet *client.Client, args []string) error {
 		if !strings.Contains(args[0], ":") {
 			args[0] = ""
 		}
-		return s.find(wallet, args[0], args[1])
+		return s.find(wallet, args[0], args[1], period)
 	}))
 }
 
 // find prints the sender's end of a payment if it can, since that has the most to say.
-func (s *session) find(wallet *client.Client, account, id string) error {
-	found, err := wallet.Find(s.ctx, account, id)
+func (s *session) find(wallet *client.Client, account, id string, period client.Filter) error {
+	found, err := wallet.FindBetween(s.ctx, account, id, period.From, period.Until)
 	if err != nil {
 		return err
 	}

@@ -104,7 +104,7 @@ func (s *session) quotePayout(desk *client.Desk, p client.Payout) error {
 		return err
 	}
 	return s.answer(q, func() {
-		s.printHops(p.From, q.Hops)
+		s.printHops("its treasury account", q.Hops)
 		s.say("%s would get %s for %s.", p.To, bold.of(s.money.format(p.To, q.Amount)), bold.of(s.money.format(p.From, q.Cost)))
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 // A Bank is a provider's own core, which keeps the balances of some of its wallet's accounts.
 type Bank struct {
-	URL        string   `toml:"url"`
+	URL        string   `toml:"url" help:"Where the wallet calls the core."`
 	SecretFile string   `toml:"secret_file" comment:"At least 24 random bytes in base64, with which requests and answers are signed."`
 	Prefixes   []string `toml:"prefixes,omitempty" comment:"The accounts whose names begin with one of these are the core's. One can be added, and never removed."`
 	// Screen lets a provider turn a payment away before any money is locked. It is off since the core must then

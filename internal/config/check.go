@@ -34,7 +34,7 @@ func (r *review) need(ok bool, setting, format string, args ...any) bool {
 
 func (n *Node) check(text []byte) error {
 	r, self := &review{Node: n, text: text}, n.Self()
-	if !r.need(self != nil, "name", "%s does not list %q: add its entry with \"relay directory add\". A wallet's ledger must also name it as its partner", n.Resolve(n.Directory), n.Name) ||
+	if !r.need(self != nil, "name", "%s does not list %q: have the keeper add its entry with \"relay directory add\" and send you that file. A wallet's ledger must also name it as its partner", n.Resolve(n.Directory), n.Name) ||
 		!r.need(self.Key == n.Key.Public(), "key_file", "this key is %s, and the directory lists %s for %s: "+
 			"use that key's file, or give the node a new one with \"relay keygen --replace\"", n.Key.Public(), self.Key, n.Name) {
 		return errors.Join(r.problems...)
@@ -65,6 +65,8 @@ func (n *Node) check(text []byte) error {
 	r.need(n.Beat.Duration == 0 || keeps && n.Beat.Duration > 0 && n.Beat.Duration <= protocol.LongestBeat, "beat",
 		"only a ledger's replica or a notary has a beat, and it must be at most '%v': remove this line to have it follow the load", protocol.LongestBeat)
 	r.need(n.Archive == "" || keeps, "archive", "only a ledger's replica or a notary has an archive: remove this line")
+	r.need(n.Store == nil || keeps, "store", "only a ledger's replica or a notary has a store: remove this section")
+	r.store()
 	if t := n.Trust; t != nil {
 		r.need(t.F >= 0, "trust.f", "f must not be negative: with f = 1, a committee has four members")
 		r.need(len(t.Notaries) <= protocol.MaxNotaries, "trust.notaries", "name at most %d notaries", protocol.MaxNotaries)

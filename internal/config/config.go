@@ -17,8 +17,9 @@ import (
 )
 
 // A File is one node's configuration. Paths are relative to the file.
+// A setting's tag comment is written into files. The manual's reference has that and its tag help.
 type File struct {
-	Format    int    `toml:"format"`
+	Format    int    `toml:"format" help:"The version of this file's format, which 'relay version' prints."`
 	Name      string `toml:"name" comment:"This node's name in the directory."`
 	KeyFile   string `toml:"key_file" comment:"Its private keys, the oldest first. Paths are relative to this file."`
 	Directory string `toml:"directory" comment:"The firms' signed entries. Later ones come from its peers."`
@@ -29,21 +30,22 @@ type File struct {
 	// journal/segments.md.
 	Retention Duration `toml:"retention,omitempty" comment:"How long a ledger's replica keeps the evidence that no receipt needs. For ever if left out."`
 	Horizon   Duration `toml:"horizon,omitempty" comment:"How long a ledger's replica or a notary keeps its history at hand. A day if left out."`
-	Archive   string   `toml:"archive,omitempty" comment:"The folder to which it moves what is older. If left out, that is 'archive' in the data folder."`
+	Archive   string   `toml:"archive,omitempty" comment:"The folder or the s3:// URL to which it moves what is older. If left out, that is 'archive' in the data folder."`
 	// Beat makes delay and cost the same at any load. It is left out because a long one slows a lone payment twentyfold, and a short one
 	// costs a busy network several times the packets. Set it if the load is known and steady. See journal/the-beat.md.
-	Beat Duration `toml:"beat,omitempty" comment:"How long a ledger's replica or a notary gathers work, up to 200ms. If left out, that follows the load."`
+	Beat Duration `toml:"beat,omitempty" comment:"How long a ledger's replica or a notary gathers work, up to 200ms. If left out, that follows the load." help:"'1ms' turns the beat off."`
 
 	Identities map[string]protocol.PublicKey `toml:"identities,omitempty" comment:"Firms' identities that you have confirmed with them. No directory can give these names to others."`
 	Addresses  map[string]string             `toml:"addresses,omitempty" comment:"Where to reach some nodes, in place of the addresses in their entries."`
 
-	Log       Log                `toml:"log"`
+	Log       Log                `toml:"log" help:"What it writes to its standard error."`
 	Admin     *Admin             `toml:"admin,omitempty" comment:"Health, status, metrics and reloading, for this node's operator."`
 	Trust     *Trust             `toml:"trust,omitempty" comment:"The notaries that this firm will lock money under. A ledger's only replica asks them for the time."`
-	Ledger    *LedgerSettings    `toml:"ledger,omitempty"`
-	Notary    *NotarySettings    `toml:"notary,omitempty"`
-	Connector *ConnectorSettings `toml:"connector,omitempty"`
-	Wallet    *WalletSettings    `toml:"wallet,omitempty"`
+	Store     *Store             `toml:"store,omitempty" comment:"How to reach the object store that has its archive or its backups."`
+	Ledger    *LedgerSettings    `toml:"ledger,omitempty" help:"A ledger's first accounts. This must be the same on every replica, and cannot be changed."`
+	Notary    *NotarySettings    `toml:"notary,omitempty" help:"For a notary."`
+	Connector *ConnectorSettings `toml:"connector,omitempty" help:"For a connector. Its account on each ledger has the connector's name."`
+	Wallet    *WalletSettings    `toml:"wallet,omitempty" help:"For a wallet."`
 	Webhook   *Webhook           `toml:"webhook,omitempty" comment:"Where a wallet posts offers and outcomes, or a connector its warnings."`
 	Bank      *Bank              `toml:"bank,omitempty" comment:"The core that has the balances of a wallet's pooled accounts."`
 }
@@ -62,12 +64,12 @@ type Log struct {
 	Level slog.Level `toml:"level" comment:"DEBUG, INFO, WARN or ERROR. DEBUG follows every payment by its ID."`
 	// JSON suits a collector of logs; no gain was measured. It is off because people read plain lines more easily. Turn it on
 	// when a program reads the log. No journal entry weighs it; journal/operations.md covers logging.
-	JSON bool `toml:"json"`
+	JSON bool `toml:"json" help:"Write each line as JSON."`
 }
 
 // A Webhook is an endpoint of the firm's own.
 type Webhook struct {
-	URL           string `toml:"url"`
+	URL           string `toml:"url" help:"Where it posts."`
 	SecretFile    string `toml:"secret_file" comment:"At least 24 random bytes in base64, with which each message is signed."`
 	OldSecretFile string `toml:"old_secret_file,omitempty" comment:"While the secret is being changed: the one before, with which each message is signed too."`
 	// PlainHTTP saves nothing that was measured. It is off because customers' payments would cross the network in the clear. Turn it on if
@@ -82,7 +84,7 @@ const DefaultF = 1
 // Trust pins notaries by identity, so that whoever edits the directory cannot add one.
 type Trust struct {
 	F        int                           `toml:"f" comment:"A committee must tolerate at least this many faulty members. It is 1 if left out; with 0, one notary can decide alone."`
-	Notaries map[string]protocol.PublicKey `toml:"notaries"`
+	Notaries map[string]protocol.PublicKey `toml:"notaries" help:"The identity of each notary that it trusts."`
 }
 
 // fillIn gives f its default if the file that the trust was read from leaves it out.
@@ -110,17 +112,17 @@ func (t *Trust) Keys() protocol.Trust {
 // LedgerSettings is a ledger's genesis. It must be the same on every replica.
 type LedgerSettings struct {
 	Customers       int                `toml:"customers" comment:"Accounts 0 to customers-1 exist from the start."`
-	CustomerBalance protocol.Amount    `toml:"customer_balance"`
+	CustomerBalance protocol.Amount    `toml:"customer_balance" help:"What each of those starts with."`
 	CustomerOwner   protocol.PublicKey `toml:"customer_owner" comment:"The identity of the wallet that acts for them."`
 	Accounts        []Account          `toml:"accounts,omitempty" comment:"Other accounts that exist from the start."`
 }
 
 // An Account is one account at genesis.
 type Account struct {
-	Name    string              `toml:"name"`
-	Owner   protocol.PublicKey  `toml:"owner"`
-	Watcher *protocol.PublicKey `toml:"watcher,omitempty"`
-	Balance protocol.Amount     `toml:"balance"`
+	Name    string              `toml:"name" help:"The account's name."`
+	Owner   protocol.PublicKey  `toml:"owner" help:"The identity of the firm that may pay from it."`
+	Watcher *protocol.PublicKey `toml:"watcher,omitempty" help:"The identity of another firm that may read it."`
+	Balance protocol.Amount     `toml:"balance" help:"What it starts with."`
 }
 
 // NotarySettings are a notary's limits.
@@ -168,7 +170,7 @@ type ConnectorSettings struct {
 	PriceBand  int  `toml:"price_band" comment:"The most by which a rate may change at once, in percent."`
 	// AllowLoss is for a connector that subsidises a corridor; no gain was measured. It is off because anyone can then
 	// drain the connector by paying round in a circle. See journal/price-checks.md.
-	AllowLoss bool `toml:"allow_loss,omitempty"`
+	AllowLoss bool `toml:"allow_loss,omitempty" help:"Take rates that anybody could pay round in a circle at its expense."`
 
 	LowLiquidity map[string]protocol.Amount `toml:"low_liquidity,omitempty" comment:"By ledger, the balance below which its webhook is told."`
 	Floor        map[string]protocol.Amount `toml:"floor,omitempty" comment:"By ledger, the balance below which it pays out nothing."`
@@ -205,26 +207,26 @@ func NewConnectorSettings(downtime time.Duration) *ConnectorSettings {
 
 // A Pair is a price for one direction.
 type Pair struct {
-	From string    `toml:"from"`
-	To   string    `toml:"to"`
-	Rate [2]uint64 `toml:"rate"`
+	From string    `toml:"from" help:"The ledger on which it is paid."`
+	To   string    `toml:"to" help:"The ledger on which it pays out."`
+	Rate [2]uint64 `toml:"rate" help:"Two whole numbers: so many of the smallest unit on 'from' buy so many on 'to'."`
 	// Price is the rate as people write it, such as "0.88 KES per JPY". A file has one or the other.
-	Price string          `toml:"price,omitempty"`
-	Fee   protocol.Amount `toml:"fee"`
+	Price string          `toml:"price,omitempty" help:"The rate as people write it, such as '0.88 KES per JPY'. Give this or 'rate'."`
+	Fee   protocol.Amount `toml:"fee" help:"What it adds to each payment, on 'from'."`
 	// Firm is how long a price is still honoured after it has been replaced, so that wallets can give firm quotes. It is zero by
 	// default, since it gives every sender a free option on the rate. Set it where the spread covers that. See journal/remittance.md.
-	Firm Duration `toml:"firm,omitempty"`
+	Firm Duration `toml:"firm,omitempty" help:"How long it honours a price after replacing it. Beyond 3 s, that makes quotes firm."`
 	// Largest is the most that one payment may pay out on To, unless it is zero.
-	Largest protocol.Amount `toml:"largest,omitempty"`
+	Largest protocol.Amount `toml:"largest,omitempty" help:"The most that one payment may pay out on 'to'. There is no such limit if it is left out."`
 	// Fed has the pair offered only at a price that the desk has been given, and that has not expired. Rate is then the middle of its band.
 	// It gains no speed, and is off because the pair is shut without a feed. Turn it on for a rate that moves. See journal/desk.md.
-	Fed bool `toml:"fed,omitempty"`
+	Fed bool `toml:"fed,omitempty" help:"Offer the pair only while the desk has a price from a feed. 'rate' is then the middle of the band that a fed price must be in."`
 	// Was confirms that the rate is to jump from this one, by more than PriceBand. It allows no other jump.
-	Was *[2]uint64 `toml:"was,omitempty"`
+	Was *[2]uint64 `toml:"was,omitempty" help:"The rate before, to confirm a jump from it of more than 'price_band'."`
 	// A closed pair takes no new payments, and sees those under way to their end. That lets a connector leave one
 	// ledger and stay on the others; the gain was not measured. It is off because a pair is listed to be used.
 	// Turn it on before removing the pair. No journal entry weighs it; journal/letters.md has the danger of just removing one.
-	Closed bool `toml:"closed,omitempty"`
+	Closed bool `toml:"closed,omitempty" help:"Take no new payments, and see those under way to their end. Close a pair before you remove it."`
 }
 
 const (
@@ -236,15 +238,17 @@ const (
 	LongestLock = time.Hour
 )
 
-// LinkToAll is a wallet's setting of that name, or its default.
+// LinkToAll is the most connectors and wallets for which a wallet links to them all as it starts.
 func (n *Node) LinkToAll() int {
-	switch {
-	case n.Wallet.LinkToAll != 0:
-		return n.Wallet.LinkToAll
-	case n.Partnered():
+	if n.Wallet.LinkToAll == 0 && n.Partnered() {
 		return 32 // It makes them all again at each takeover, while its customers wait. See journal/lost-site.md.
 	}
-	return 384 // About 10 MB. Each link spares a first payment three round trips. See journal/sleeping-peers.md.
+	return n.LinkAhead()
+}
+
+// LinkAhead is how many it links to in a larger network, as its payments leave it time.
+func (n *Node) LinkAhead() int {
+	return cmp.Or(n.Wallet.LinkToAll, 384) // About 10 MB. Each link spares a first payment three round trips. See journal/sleeping-peers.md.
 }
 
 // WalletSettings describe a wallet's public API.
@@ -262,9 +266,9 @@ type WalletSettings struct {
 	FoundAhead bool `toml:"found_ahead" comment:"When it starts, ask for any committee that it lacks, before a payment needs it."`
 
 	// Freezes has no effect, and is read only because earlier files have it. Every provider may freeze accounts.
-	Freezes bool `toml:"freezes,omitempty"`
+	Freezes bool `toml:"freezes,omitempty" help:"It has no effect, and is read only because earlier files have it."`
 
-	LinkToAll int `toml:"link_to_all,omitempty" comment:"In a network of up to so many connectors and wallets, it links to them all ahead of any payment. In a larger one it links to so many of the nearest, and to those in use. 384 if left out, or 32 with a standby."`
+	LinkToAll int `toml:"link_to_all,omitempty" comment:"In a network of up to so many connectors and wallets, it links to them all ahead of any payment. In a larger one it links to so many of the nearest, and to those in use. 384 if left out. With a standby, a network of over 32 then counts as a larger one."`
 
 	AbandonRows string `toml:"abandon_rows,omitempty" comment:"Go on without the rows that none of its keys opens. Its log says what to write here."`
 
@@ -279,7 +283,7 @@ type WalletSettings struct {
 	// wallets have such addresses, and nothing private there trusts a GET. See journal/bugs/083-entry-aims-fetch.md.
 	PrivateWallets bool   `toml:"private_wallets,omitempty" comment:"Let Open Payments call other wallets at private and loopback addresses."`
 	CertFile       string `toml:"cert_file,omitempty" comment:"With a certificate chain and its key, in PEM, it serves HTTPS."`
-	CertKeyFile    string `toml:"cert_key_file,omitempty"`
+	CertKeyFile    string `toml:"cert_key_file,omitempty" help:"The private key of that certificate."`
 	CAFile         string `toml:"ca_file,omitempty" comment:"Certificates to believe of wallets, beside those that the system's authorities sign."`
 	// PlainHTTP saves nothing that was measured. It is off because tokens would cross the network in the clear. Turn it on if
 	// a proxy of your own does TLS, or the network is private. See journal/safe-defaults.md.

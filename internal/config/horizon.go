@@ -16,10 +16,16 @@ const minHorizon = time.Second
 // KeepsFor is the node's horizon.
 func (f *File) KeepsFor() time.Duration { return cmp.Or(f.Horizon.Duration, DefaultHorizon) }
 
-// ArchiveFolder is where the node moves what is beyond its horizon.
+// ArchiveFolder is where the node moves what is beyond its horizon. If the archive is in a store, that is on the way there.
 func (n *Node) ArchiveFolder() string {
-	return n.Resolve(cmp.Or(n.Archive, filepath.Join(n.Data, "archive")))
+	if n.NamesArchiveFolder() {
+		return n.Resolve(n.Archive)
+	}
+	return n.Resolve(filepath.Join(n.Data, "archive"))
 }
+
+// NamesArchiveFolder reports whether the operator has chosen that folder, and so must make it.
+func (f *File) NamesArchiveFolder() bool { return f.Archive != "" && !IsStore(f.Archive) }
 
 // MovedUntil is the end of the day MovedThrough. It is zero if that is no date.
 func (s *NotarySettings) MovedUntil() protocol.Instant {

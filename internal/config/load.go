@@ -129,6 +129,8 @@ func (n *Node) Reread() (*Node, error) {
 	}{
 		{"name", n.Machine(), next.Machine()},
 		{"data", n.Data, next.Data},
+		{"archive", storeOf(n.Archive), storeOf(next.Archive)},
+		{"[store]", n.Store, next.Store},
 		{"listen", n.Listen, next.Listen},
 		{"[admin]", n.Admin, next.Admin},
 		{"[ledger]", n.Ledger, next.Ledger},

@@ -22,7 +22,7 @@ func (n *Node) checkPaths(text []byte) error {
 	r := &review{Node: n, text: text}
 	for _, s := range [][2]string{{"key_file", n.KeyFile}, {"directory", n.Directory}, {"data", n.Data}, {"archive", n.Archive}} {
 		err := CheckLocal(s[1])
-		r.need(err == nil, s[0], "%v", err)
+		r.need(err == nil || s[0] == "archive" && IsStore(s[1]), s[0], "%v", err)
 	}
 	return errors.Join(r.problems...)
 }

@@ -163,6 +163,7 @@ func TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed(t *testing.
 
 // Each step is a command for F/a, and the copy that signs it. F/b's keys are then revoked from either copy.
 func TestARevocationDuringADisputeListsTheLastSuccessorAndRevokesNoKeyInUse(t *testing.T) {
+	slow.Medium(t)
 	for _, story := range []string{
 		"replace 0, replace 1",
 		"stolen 0, replace 1",

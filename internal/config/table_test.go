@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/directory"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -120,6 +121,7 @@ func (c *country) compare(when string, r *directory.Register) {
 }
 
 func TestATableWithChangesAnswersAsTheWholeDirectoryDoes(t *testing.T) {
+	slow.Medium(t)
 	c := newCountry(t)
 	r := c.held.Packed()
 	c.compare("at first", r)
@@ -165,6 +167,7 @@ func TestATableWithChangesAnswersAsTheWholeDirectoryDoes(t *testing.T) {
 }
 
 func TestATableIsUsedOnlyWhileItStandsForBothFiles(t *testing.T) {
+	slow.Medium(t)
 	c := newCountry(t)
 	load := func(path string) (*Node, error) {
 		n := &Node{Path: path, File: File{Name: "N", Directory: "directory.json", Data: "data"}}

@@ -16,9 +16,9 @@ type Verifier struct {
 
 // A PinnedLedger is what a verifier knows of a ledger.
 type PinnedLedger struct {
-	Wallet protocol.PublicKey `toml:"wallet"`
-	Asset  string             `toml:"asset"`
-	Scale  uint8              `toml:"scale"`
+	Wallet protocol.PublicKey `toml:"wallet" help:"The identity of the ledger's wallet."`
+	Asset  string             `toml:"asset" help:"The ledger's asset."`
+	Scale  uint8              `toml:"scale" help:"How many decimals its amounts have."`
 }
 
 // Pin copies notaries' identities out of the directory, where they could later be changed.

@@ -177,7 +177,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	a.hearSettled(m.Settled)
 	if m.Live && !a.rebuilt {
 		a.older = m.Older
-		if a.setRebuilt(); a.chosen {
+		if a.setRebuilt(m.Cursor); a.chosen {
 			c.reconciler.Recall(a.id)
 		}
 		if a.chosen && m.Cursor > 0 { // A new ledger has no trace to end, and a restored one may have lost our mark.

@@ -10,6 +10,7 @@ import (
 
 	"example.com/relay/internal/connector/claims"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -48,6 +49,7 @@ func TestTheClaimThatExpiresFirstGoesFirst(t *testing.T) {
 }
 
 func TestAPressingClaimDoesNotWaitForAPlace(t *testing.T) {
+	slow.Medium(t)
 	d := newDesk(t, vfs.NewMem())
 	gap := d.config.Network.Ledger("A").Bounds().Pressing()
 	for i := range 3 * claims.Window {
@@ -127,6 +129,7 @@ func TestNoMoreFallsDueAtOnceThanCanBeClaimed(t *testing.T) {
 }
 
 func TestJunkIsLeftOnceTooMuchOfItWaits(t *testing.T) {
+	slow.Medium(t)
 	d := newDesk(t, vfs.NewMem())
 	var junk []protocol.Escrow
 	for i := range 10 * maxQueued {

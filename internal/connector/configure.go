@@ -34,6 +34,7 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	c.postbox.SetKeys(next.Key, next.Held())
 	c.ledgers.SetDirectory(next.Network)
 	c.reconciler.Reload(next)
+	c.prices.Uncovered = c.uncovered
 	news := c.prices.Adopt(now, next, listing, c.boundsOf)
 	c.retrusted = false
 	for _, m := range c.charters {
@@ -70,7 +71,7 @@ func (c *Connector) boundsOf(ledger string) protocol.Bounds {
 	return c.config.Network.Ledger(ledger).Bounds()
 }
 
-// relist follows a change of a ledger's failover.
+// relist follows a change of a ledger's failover, or of where our partner watches.
 func (c *Connector) relist() {
 	if c.prices.FollowBounds(c.now, c.boundsOf) {
 		c.tellWatchers()

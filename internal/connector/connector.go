@@ -55,13 +55,14 @@ type Connector struct {
 	trails   *trail.Sealer
 	stopping bool
 
-	settings  *config.ConnectorSettings
-	prices    prices.Desk
-	watchers  map[string]bool
-	pledged   *protocol.Pledge // The latest that all of those have.
-	charters  protocol.Chartered
-	retrusted bool       // Our trust has changed, and no longer accepts some of those.
-	forged    flow.Limit // Of each wallet's or ledger's forged charters.
+	settings   *config.ConnectorSettings
+	prices     prices.Desk
+	watchers   map[string]bool
+	complained protocol.Instant // When we last told them of a crowded machine.
+	pledged    *protocol.Pledge // The latest that all of those have.
+	charters   protocol.Chartered
+	retrusted  bool       // Our trust has changed, and no longer accepts some of those.
+	forged     flow.Limit // Of each wallet's or ledger's forged charters.
 
 	ledgers  *ledgerclient.Set
 	accounts map[string]*account // By ledger.
@@ -117,6 +118,8 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case prices.Saved:
 		c.prices.EndSave()
+	case node.Crowding:
+		c.crowded(m)
 	case archived:
 		c.archive.busy = false
 	case node.Reload:
@@ -151,7 +154,9 @@ func (c *Connector) hearWallet(now protocol.Instant, from string, input any) {
 			c.tellWatchers()
 		}
 	case *protocol.Charter:
-		c.addCharter(from, m)
+		if c.addCharter(from, m); c.config.Network.Is(from, config.Wallet) { // Its letters follow.
+			c.postbox.Expect(c.config.Network.Member(from).Reader(now), c.config.Self().Reader(now))
+		}
 	case *protocol.Propose:
 		c.lines.hear(now, from, &c.out)
 		c.propose(from, m)

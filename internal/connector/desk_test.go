@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -77,6 +78,7 @@ func TestAFeedWithOneWrongPriceChangesNothing(t *testing.T) {
 }
 
 func TestARestoreIsJudgedByThePricesThatWereFedAnHourBefore(t *testing.T) {
+	slow.Medium(t)
 	d := fedDesk(t)
 	var cheap protocol.Instant
 	for i := range 7200 {

@@ -19,6 +19,7 @@ import (
 type reading struct {
 	rebuilt bool   // We have seen every escrow that was held when it began,
 	older   uint64 // but for some that only pay us, up to this cursor.
+	first   uint64 // The cursor after the one at which that was so, or zero.
 	// The memory that its older escrows have taken: in being taken up, and in being sought where we do not trade.
 	recovered, sought flow.Room
 	skipped           protocol.Instant // When the oldest universal one that did not fit there was prepared, or zero.

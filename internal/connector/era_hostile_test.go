@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -35,6 +36,7 @@ func TestAForwardThatWasGivenUpIsNotRedone(t *testing.T) {
 
 // Both ledgers say anything of two escrows and their onward slots, answer in any order, and go back at will.
 func TestLedgersThatLieAndGoBackCannotCrashUs(t *testing.T) {
+	slow.Medium(t)
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	for seed := range uint64(300) {

@@ -18,9 +18,10 @@ const claimSize = 512
 
 // exposure is what an account has at stake in universal payments.
 type exposure struct {
-	money  protocol.Amount // Locked to be paid out of it, or set aside for that.
-	claims flow.Places     // The payments into it or out of it, by origin.
-	within time.Duration   // The time in which its line must carry their claims.
+	asked  protocol.Instant // When it was last asked to take on more.
+	money  protocol.Amount  // Locked to be paid out of it, or set aside for that.
+	claims flow.Places      // The payments into it or out of it, by origin.
+	within time.Duration    // The time in which its line must carry their claims.
 	lagged protocol.Instant
 
 	quickest time.Duration // The least age at which we have heard of an incoming escrow. Zero before the first.
@@ -56,14 +57,22 @@ func (s *stake) end() {
 	}
 }
 
+// slow reports whether an account offers nothing, because of its ledger. Universal payments are refused for a while after any late answer, and wallets
+// must hear of that. An account that has had none lately goes on as soon as a stall is over, or the stall would last twice as long for everybody.
+func (a *account) slow(now protocol.Instant) bool {
+	if now.Sub(a.exposure.asked).Abs() < time.Minute {
+		return a.ledger.Slow(now)
+	}
+	return a.ledger.StaysSlow(now)
+}
+
 // judgeExposure decides whether to take on one more universal payment. What has been agreed was counted then.
 func (c *Connector) judgeExposure(origin string, from, to *account, amount protocol.Amount, agreed bool) protocol.Refusal {
 	gap := c.gapBetween(from, to)
+	from.exposure.asked, to.exposure.asked = c.now, c.now
 	switch {
 	case c.claimsHang(from): // No agreement binds us to pay out what we could not claim.
 		return protocol.LedgerSlow
-	case c.uncovered(from.id) || c.uncovered(to.id):
-		return protocol.Unavailable
 	case agreed:
 	case c.settings.AtomicOnly:
 		return protocol.Unsupported

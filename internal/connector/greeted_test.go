@@ -6,10 +6,12 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // Real ledgers must call a connector that comes back, since nothing else tells it of them.
 func TestAConnectorWithNoDiskAndNoPairsIsCalledByItsLedgers(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{})
 	n.Check(n.Wallet("B").SetAutoAccept(t.Context(), "B:1", false))
 	_, err := n.Wallet("A").Pay(t.Context(), client.Order{Key: "rent", Sender: "A:1", Receiver: "B:1", Amount: 100, MaxCost: 200})

@@ -67,6 +67,8 @@ func (v *venue) readPage(now *protocol.Instant, mark *bookmark, since protocol.I
 	shown := reader.shown
 	late := shown != 0 // It had no claim for what the poll and the stream told us before that.
 	switch {
+	case mark.before == protocol.Present && mark.since != 0 && !late && v.first != 0:
+		mark.before = v.first // A gap has grown. There was nothing just before our start, and all that has come since is no history.
 	case mark.before != 0:
 	case late:
 		mark.before = protocol.Present

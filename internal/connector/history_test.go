@@ -10,12 +10,14 @@ import (
 
 	"example.com/relay/internal/connector/claims"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 // The room for A's older escrows is full, so the one that pays us is skipped. It was forwarded to B hours ago, and executed there.
 // X skips one too, dates it at the dawn of time, and answers no claim.
 func TestHistoryIsReadBackToTheOldestSkippedEscrow(t *testing.T) {
+	slow.Medium(t)
 	for _, standby := range []bool{false, true} {
 		d := newDesk(t, vfs.NewMem())
 		d.withLiar()

@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/connector/claims"
 	"example.com/relay/internal/link"
 	"example.com/relay/lab/testkit/firms"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -271,6 +272,7 @@ func TestALiarCannotHaveAnHonestLedgerTakenForAForger(t *testing.T) {
 }
 
 func TestEscrowsThatWaitForASilentLedgerAreBounded(t *testing.T) {
+	slow.Medium(t)
 	d := newDesk(t, vfs.NewMem())
 	d.accounts["B"].rebuilt = false // It has not answered since we started.
 	most := maxCarried / escrowSize

@@ -87,6 +87,7 @@ func TestALiarCannotExhaustOurMemory(t *testing.T) {
 }
 
 func TestALiarCannotExhaustAStandbysMemory(t *testing.T) {
+	slow.Medium(t)
 	d := newDesk(t, vfs.NewMem())
 	d.withLiar()
 	s, err := NewStandby(d.config, d.clock)

@@ -111,7 +111,7 @@ func (c *Connector) announceRoom() {
 
 // offerable is an account's free money, unless we would refuse a proposal for it anyway.
 func (c *Connector) offerable(a *account) protocol.Amount {
-	if c.stopping || !a.rebuilt || a.ledger.Slow(c.now) {
+	if c.stopping || !a.rebuilt || a.slow(c.now) {
 		return 0
 	}
 	return a.free()

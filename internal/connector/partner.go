@@ -12,8 +12,8 @@ import (
 )
 
 // A waiting node claims only on the ledgers that it watches, and its file may lack a pair. So it asks the active node where that trades,
-// and says where it watches. The short gap of standby_claims is used only between ledgers that it has named. The two talk directly, since
-// a ledger that carried their words could lose or hold back one of them. lab/models/partner.pml has the argument.
+// and says where it watches. The short gap of standby_claims is used only between ledgers that it has named, and elsewhere that of a lone node.
+// The two talk directly, since a ledger that carried their words could lose or hold back one of them. lab/models/partner.pml has the argument.
 
 const (
 	askPartnerAgain = time.Second // After their link has ended.
@@ -43,6 +43,7 @@ func (c *Connector) hearPartner(from string, input any) {
 		}
 		c.cover.waiting = from
 		c.tellPartner()
+		c.relist()
 	case node.Down:
 		if from == c.cover.waiting {
 			c.cover.waiting = ""
@@ -59,7 +60,7 @@ func (c *Connector) tellPartner() {
 	}
 }
 
-// uncovered reports whether our gap counts on a partner that may not be watching a ledger. A standby that only claims watches them all.
+// uncovered reports whether the short gap would count on a partner that may not be watching a ledger. A standby that only claims watches them all.
 func (c *Connector) uncovered(ledger string) bool {
 	return c.settings.StandbyClaims && !c.cover.covered[ledger] && c.config.Partnered()
 }
@@ -144,6 +145,7 @@ func (c *Connector) Inherit(from any) {
 	l := from.(legacy)
 	c.prices.Inherit(c.now, l.prices)
 	maps.Copy(c.cover.covered, l.covered)
+	c.relist()
 }
 
 // Bequeath implements standby.Heir. From then on the node has no partner to wait for.

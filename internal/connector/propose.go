@@ -167,7 +167,7 @@ func (c *Connector) forget(p *proposal) {
 
 // leastGap is the shortest that we take. A payment that was under way when a ledger's failover grew is no fault of its sender's.
 func (c *Connector) leastGap(from, to *account) time.Duration {
-	return c.settings.Gap(from.ledger.Ledger, to.ledger.Ledger, from.ledger.BoundsInForce(c.now), to.ledger.BoundsInForce(c.now))
+	return c.prices.Gap(from.ledger.Ledger, to.ledger.Ledger, from.ledger.BoundsInForce(c.now), to.ledger.BoundsInForce(c.now))
 }
 
 // checkTerms is Chartered.Check, but each committee was compared with our trust when its charter came.
@@ -206,7 +206,9 @@ func (c *Connector) judge(origin string, terms *protocol.Terms, in, out protocol
 		return protocol.TooLittleTime // A proposal fixes the price and never the gap, since a bound may have grown.
 	case end.Sub(c.now) > c.settings.MaxHold.Duration:
 		return protocol.TooMuchTime
-	case !agreed && (universal || !locked) && (from.ledger.Slow(c.now) || to.ledger.Slow(c.now)):
+	case !agreed && universal && (from.ledger.Slow(c.now) || to.ledger.Slow(c.now)):
+		return protocol.LedgerSlow
+	case !agreed && !locked && (from.slow(c.now) || to.slow(c.now)):
 		return protocol.LedgerSlow // No delay loses an atomic payment, and to refuse its escrow would wait for the same ledgers, and then be done again.
 	case universal && (to.forged || from.claims.For(&to.venue).Closed()):
 		return protocol.NoSuchPair

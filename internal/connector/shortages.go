@@ -13,7 +13,7 @@ import (
 func (c *Connector) Shortages(now protocol.Instant) shortage.List {
 	all := c.prices.Shortages(now)
 	for _, ledger := range ledgersOf(c.prices.Listing()) {
-		all.Add(shortage.Standby, ledger, false, c.uncovered(ledger) && !c.settings.AtomicOnly, "start the other node and let it reach this one, or turn standby_claims off")
+		all.Add(shortage.Standby, ledger, c.uncovered(ledger) && !c.settings.AtomicOnly, false, "start the other node and let it reach this one")
 	}
 	for _, position := range c.Positions(now) {
 		ledger, a := position.Ledger, c.accounts[position.Ledger]

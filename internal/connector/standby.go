@@ -115,7 +115,7 @@ func (s *Standby) watch(ledger string) *venue {
 		}
 		v.hearSettled(m.Settled)
 		if m.Live && !v.rebuilt {
-			v.setRebuilt()
+			v.setRebuilt(m.Cursor)
 			if v.chosen {
 				s.began = s.now
 			}

@@ -35,18 +35,34 @@ func (d *desk) pair() {
 }
 
 func TestTheShortGapIsUsedOnlyWhereThePartnerWatches(t *testing.T) {
-	d := deskWith(t, func(s *config.ConnectorSettings) { s.StandbyClaims = true })
+	d := deskWith(t, func(s *config.ConnectorSettings) { s.StandbyClaims, s.Downtime.Duration = true, 2*time.Second })
 	d.pair()
 	partner := config.SecondOf(d.config.Name)
-	d.propose(1, 102, 100, protocol.Unavailable)
+	d.relist()
+	bounds := d.boundsOf("A")
+	takesOnly := func(gap time.Duration) {
+		t.Helper()
+		if listed := d.prices.Pair("A", "B").Gap; listed != gap {
+			t.Errorf("it lists a gap of %v, and needs %v", listed, gap)
+		}
+		if least := d.leastGap(d.accounts["A"], d.accounts["B"]); least != gap {
+			t.Errorf("it takes a gap of %v, and needs %v", least, gap)
+		}
+	}
+	lone := protocol.SafeGap(bounds, bounds, d.settings.Downtime.Duration)
+	takesOnly(lone)
 	d.step(partner, &protocol.Venues{Ledgers: []string{"A"}})
 	d.step(wallet, &protocol.Venues{Ledgers: []string{"B"}})
-	d.propose(1, 102, 100, protocol.Unavailable)
+	takesOnly(lone)
+	d.propose(2, 102, 100, protocol.OK)
 	if all := d.Shortages(d.clock); len(all) != 1 || all[0].Kind != shortage.Standby || all[0].Of != "B" {
 		t.Errorf("its operator is told of %+v", all)
 	}
 	d.step(partner, &protocol.Venues{Ledgers: []string{"B"}})
 	d.step(partner, node.Down{})
+	if takesOnly(d.gapBetween(d.accounts["A"], d.accounts["B"])); d.prices.Pair("A", "B").Gap >= lone {
+		t.Error("its partner has not shortened its gap")
+	}
 	d.propose(1, 102, 100, protocol.OK)
 }
 

@@ -19,6 +19,7 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -87,6 +88,7 @@ func twoFaced(one, two cipher.AEAD, leg protocol.Leg, ad []byte) []byte {
 }
 
 func TestALetterThatOpensUnderTwoKeys(t *testing.T) {
+	slow.Medium(t)
 	d, began := newDesk(t, vfs.NewMem()), time.Now()
 	old, next := protocol.KeyFromSeed(protocol.KeyOf(wallet)), protocol.KeyFromSeed(protocol.KeyOf("its next key"))
 	deadline := d.clock.Add(30 * time.Minute)

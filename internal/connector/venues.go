@@ -119,9 +119,9 @@ func (v *venue) whenRebuilt(f func()) {
 	}
 }
 
-func (v *venue) setRebuilt() {
+func (v *venue) setRebuilt(cursor uint64) {
 	waiting := v.waiting
-	v.rebuilt, v.waiting = true, nil
+	v.rebuilt, v.first, v.waiting = true, cursor+1, nil
 	for _, f := range waiting {
 		f()
 	}

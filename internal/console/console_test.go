@@ -170,7 +170,7 @@ func TestAFirmSeesOnlyItsOwnBooks(t *testing.T) {
 	c.standIn(t, "kenya/0", saying(admin.Status{Ready: true, Ledger: &ledger.Status{Leading: true, Cursor: 9, Issued: 10, Available: 7, Held: 3}}))
 	c.standIn(t, "kenya/1", saying(admin.Status{Ready: true, Ledger: &ledger.Status{Cursor: 8, Issued: 10, Available: 11}}))
 	c.standIn(t, "kenya/2", saying("nonsense"))
-	c.standIn(t, "kenya/wallet", saying(admin.Status{Wallet: &wallet.Status{Unheard: []string{"N0"}}}))
+	c.standIn(t, "kenya/wallet", saying(admin.Status{Wallet: &wallet.Status{Unheard: []string{"N0"}}, Admission: client.Admission{Waiting: client.ToBeAdmitted}}))
 	want := map[string]string{
 		"kenya/0": "leader", "kenya/1": "up", "kenya/2": "down", "kenya/wallet": "unready", "japan/0": "unknown", "C0": "up", "N0": "down",
 	}
@@ -186,6 +186,9 @@ func TestAFirmSeesOnlyItsOwnBooks(t *testing.T) {
 		}
 		return true
 	})
+	if len(v.Joining) != 1 || v.Joining["kenya/wallet"].Waiting != client.ToBeAdmitted {
+		t.Errorf("those that wait to join are %+v", v.Joining)
+	}
 	if got := *v.Ledgers[1].Books; got != (books{Issued: 10, Available: 7, Held: 3}) {
 		t.Errorf("a follower has made money, and the books say %+v", got)
 	}

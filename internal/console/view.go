@@ -24,6 +24,8 @@ type view struct {
 	Flows      []flow            `json:"flows,omitempty"`
 	Recent     []client.Payment  `json:"recent,omitempty"`
 	Failed     []client.Payment  `json:"failed,omitempty"`
+
+	Joining map[string]client.Admission `json:"joining,omitempty"` // Those of our members that are waiting.
 }
 
 type ledgerView struct {
@@ -90,7 +92,7 @@ func (w *watch) view(demo bool, detail string) view {
 	w.Lock()
 	defer w.Unlock()
 	v := view{
-		Demo: demo, Nodes: map[string]string{}, Twins: map[string]string{}, Committees: w.committees(),
+		Demo: demo, Nodes: map[string]string{}, Twins: map[string]string{}, Joining: map[string]client.Admission{}, Committees: w.committees(),
 		Recent: slices.Clone(w.recent), Failed: slices.Clone(w.failed),
 	}
 	v.Seconds, v.Flows = w.tally.series(time.Now())
@@ -104,6 +106,9 @@ func (w *watch) view(demo bool, detail string) view {
 			v.Connectors = append(v.Connectors, w.connector(m.Name, m.Name == detail))
 		}
 		v.Nodes[m.Name] = w.state(&m)
+		if r := w.reports[m.Name]; r.Status != nil && r.Admission.Waiting != "" {
+			v.Joining[m.Name] = r.Admission
+		}
 	}
 	for _, name := range w.machines {
 		r, asked := w.twins[name]

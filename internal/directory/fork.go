@@ -27,6 +27,20 @@ func Forked(a, b *protocol.Entry) bool {
 
 // Contradicts reports whether an entry is on another branch than some of its firm's. Unlike Forked, it sees two replacements of one key.
 func Contradicts(e *protocol.Entry, others []*protocol.Entry) bool {
+	return departs(e, others, func(o Owners, later, earlier *protocol.Entry, since protocol.Instant) bool {
+		return !o.mayHaveMended(later, earlier, since)
+	})
+}
+
+// MayContradict is also true where that depends on whose a revoked key was, and no entry says. It must hold up no revocation.
+func MayContradict(e *protocol.Entry, others []*protocol.Entry) bool {
+	return departs(e, others, func(o Owners, later, earlier *protocol.Entry, since protocol.Instant) bool {
+		return !o.mayHaveMended(later, earlier, since) || o.replaced(earlier, since) == nil && (&Draft{Entry: *later}).rivalNodes(earlier) != nil
+	})
+}
+
+// departs asks, of each replacement that a later entry has missed, whether it stands.
+func departs(e *protocol.Entry, others []*protocol.Entry, stands func(o Owners, later, earlier *protocol.Entry, since protocol.Instant) bool) bool {
 	known := slices.DeleteFunc(append(slices.Clone(others), e), func(k *protocol.Entry) bool { return k == nil || k.Identity != e.Identity })
 	owners := Owners{}
 	for _, k := range known {
@@ -38,7 +52,7 @@ func Contradicts(e *protocol.Entry, others []*protocol.Entry) bool {
 			earlier, later = later, earlier
 		}
 		return Forked(e, other) || slices.ContainsFunc(earlier.Revocations, func(r protocol.Revocation) bool {
-			return hasMissed(later, earlier, r) && !goesOn(earlier, r, known) && !owners.mayHaveMended(later, earlier, r.Since)
+			return hasMissed(later, earlier, r) && !goesOn(earlier, r, known) && stands(owners, later, earlier, r.Since)
 		})
 	})
 }
@@ -67,24 +81,30 @@ func (o Owners) Learn(e *protocol.Entry) {
 
 // suspects are those of some nodes that an entry may have replaced at one of some times.
 func (o Owners) suspects(nodes []string, e *protocol.Entry, times ...protocol.Instant) []string {
-	replaced := map[string]bool{}
+	var replaced []string
 	for _, since := range times {
-		known := false
-		for _, r := range replacementsIn(e) {
-			if r.since == since {
-				replaced[r.node], known = true, true
-			}
-		}
-		for _, r := range e.Revocations {
-			if owner := o[r.Key]; owner != "" && r.Since == since {
-				replaced[owner], known = true, true
-			}
-		}
-		if !known {
+		known := o.replaced(e, since)
+		if known == nil {
 			return nodes
 		}
+		replaced = append(replaced, known...)
 	}
-	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return !replaced[node] })
+	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return !slices.Contains(replaced, node) })
+}
+
+// replaced returns the nodes that an entry is known to have replaced at some time.
+func (o Owners) replaced(e *protocol.Entry, since protocol.Instant) (nodes []string) {
+	for _, r := range replacementsIn(e) {
+		if r.since == since {
+			nodes = append(nodes, r.node)
+		}
+	}
+	for _, r := range e.Revocations {
+		if owner := o[r.Key]; owner != "" && r.Since == since {
+			nodes = append(nodes, owner)
+		}
+	}
+	return nodes
 }
 
 // SameSettings reports whether two entries agree in all that an operator edits by hand.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -150,9 +149,12 @@ func TestASecondReplacementAmongOthersShowsBesideTheLatestEntryAlone(t *testing.
 }
 
 func TestASecondReplacementAmongOthersShowsInEntriesWithoutNotes(t *testing.T) {
-	bugs.Open(t, 2828, bugs.Always)
 	_, latest, fromBackup := secondReplacement()
-	if latest.Features, fromBackup.Features = nil, nil; !Contradicts(&fromBackup, []*protocol.Entry{&latest}) {
+	if latest.Features, fromBackup.Features = nil, nil; !MayContradict(&fromBackup, []*protocol.Entry{&latest}) || !MayContradict(&latest, []*protocol.Entry{&fromBackup}) {
 		t.Error("the backup's entry passes for an ancestor")
+	}
+	first, _, _ := secondReplacement()
+	if MayContradict(&latest, []*protocol.Entry{&first}) {
+		t.Error("a true ancestor is doubted")
 	}
 }

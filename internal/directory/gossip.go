@@ -77,6 +77,9 @@ type Gossip struct {
 	sweeps    map[string]*sweep // Those under way, each on its peer's present link.
 	confirmed map[string]place  // How far each peer has confirmed any.
 	swept     uint64            // The number of the latest page of any.
+	forgetful map[string]bool   // The peers that have started again since they confirmed a page.
+	resweeps  flow.Limit        // How often each of those is believed.
+	sweepers  map[string]bool   // The peers to which this process has confirmed a page.
 
 	// A peer's allowances: for comparisons; for changes and for newcomers that we check in vain; for entries that must wait.
 	work, vain, unwanted, early flow.Limit
@@ -108,6 +111,7 @@ func NewGossip(held *Register, send func(to string, m wire.Value)) *Gossip {
 		held: held, send: send, peers: map[string]digests{}, covered: map[string]bool{}, expelled: map[string][]string{}, waiting: map[string]protocol.Entry{},
 		backlogs: map[string][]page{}, backlog: flow.Limit{PerSecond: workRate, Burst: backlogBurst},
 		changed: map[string]uint64{}, offered: map[string][2]uint64{}, sweeps: map[string]*sweep{}, confirmed: map[string]place{},
+		forgetful: map[string]bool{}, resweeps: seconds(resweepBurst), sweepers: map[string]bool{},
 		work: work, vain: work, unwanted: work, early: work, regular: seconds(regularCost),
 		entries: seconds(entryBurst), firsts: seconds(firstCost), introductions: seconds(introductionBurst), admissions: seconds(admissionBurst),
 	}
@@ -160,6 +164,7 @@ func (g *Gossip) Hear(now protocol.Instant, from string, message any) bool {
 		g.Take(now, from, m)
 		g.answerExpulsions(from, m.Admissions)
 	case *protocol.PageSent:
+		g.sweepers[from] = true
 		g.send(from, &protocol.PageHeard{Page: m.Page})
 	case *protocol.PageHeard:
 		g.heard(from, m.Page)
@@ -227,7 +232,7 @@ func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare
 		return
 	}
 	if len(m.Names) == 0 {
-		g.send(from, ours)
+		g.sendListing(from)
 		return
 	}
 	// Digests are not enough, since a two-faced firm can keep them apart for ever.
@@ -535,7 +540,7 @@ func (g *Gossip) Ready(now protocol.Instant) protocol.Instant {
 		g.next = 0
 		for _, peer := range slices.Sorted(maps.Keys(g.peers)) {
 			if !g.peers[peer].agree(g.held.digests) {
-				g.send(peer, g.held.listing())
+				g.sendListing(peer)
 				g.compareLater(now)
 			}
 		}

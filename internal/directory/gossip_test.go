@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -130,6 +131,7 @@ func TestAForgerWastesLittleAndHoldsUpNoRevocation(t *testing.T) {
 
 // Each keeps to its own limit, and has the largest entry that it may.
 func TestManyNoisyFirmsHoldUpNoRevocation(t *testing.T) {
+	slow.Medium(t)
 	for _, noisy := range []int{0, 30, pageSize + 6} {
 		var firms []*Draft
 		for i := range 400 {

@@ -12,8 +12,17 @@ import (
 // confirming each page. A sweep goes through the changes in order, and on from where the last one was confirmed.
 // However many links end, a revocation waits only for what changed before it and has never been confirmed.
 
-// sweepWindow is the most pages that await confirmation. The largest directory then takes some 20 round trips.
-const sweepWindow = 8
+const (
+	// sweepWindow is the most pages that await confirmation. The largest directory then takes some 20 round trips.
+	sweepWindow = 8
+
+	// A peer that has started again may have lost what it confirmed, so its sweep begins afresh. Anybody can say so, and is
+	// believed five times at once, and then once in three minutes. Counted in seconds.
+	resweepCost  = 180
+	resweepBurst = 5 * resweepCost
+	// noPage is confirmed by a process that has confirmed no other.
+	noPage = 0
+)
 
 // A place is that of a firm's entry in the order of sweeps.
 type place struct {
@@ -35,10 +44,22 @@ type sweptPage struct {
 	last   place
 }
 
+// sendListing shows a peer what it may offer.
+func (g *Gossip) sendListing(peer string) {
+	if !g.sweepers[peer] {
+		g.send(peer, &protocol.PageHeard{Page: noPage})
+	}
+	g.send(peer, g.held.listing())
+}
+
 // beginSweep does nothing while one is under way. Only its first page is charged, since nothing has been confirmed for that.
 func (g *Gossip) beginSweep(now protocol.Instant, peer string, lacking []string) {
 	if g.sweeps[peer] != nil {
 		return
+	}
+	if g.forgetful[peer] && g.resweeps.Allow(now, peer, resweepCost) {
+		delete(g.forgetful, peer)
+		delete(g.confirmed, peer)
 	}
 	s := new(sweep)
 	for _, name := range lacking {
@@ -68,6 +89,9 @@ func (g *Gossip) sweepPage(peer string, s *sweep) (work int) {
 
 // heard sends two pages for each that is confirmed. None is confirmed twice, so no peer draws more than twice the changes this way.
 func (g *Gossip) heard(peer string, number uint64) {
+	if _, some := g.confirmed[peer]; some && number == noPage {
+		g.forgetful[peer] = true
+	}
 	s := g.sweeps[peer]
 	if s == nil || s.awaited[0].number != number {
 		return

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -15,6 +14,7 @@ import (
 // Some firms have told one node that they are clients, and later another that they are connectors. They do nothing more. The two nodes
 // are honest, and have a perfect link. Whenever a firm revokes its key at the one, the other must hear of it within 20 s.
 func TestTwoFacedFirmsHoldUpNoRevocation(t *testing.T) {
+	slow.Medium(t)
 	for _, hostile := range []int{0, 1, 1000} { // The keeper can have 1,024 taken at once, with no operator asked.
 		t.Run(fmt.Sprint(hostile), func(t *testing.T) {
 			victim := connector("victim")
@@ -85,6 +85,7 @@ func otherRole(f *Draft) *Draft {
 }
 
 func TestTwoFacedFirmsHoldUpNoRevocationOnANewLink(t *testing.T) {
+	slow.Medium(t)
 	otherIdentity := func(f *Draft) *Draft { return Edit(f.Entry, key("the keeper's own "+f.Name)) }
 	for name, twoFaced := range map[string]func(*Draft) *Draft{"two roles": otherRole, "two identities": otherIdentity} {
 		if took := revocationAfterOutage(t, 1000, twoFaced); took > 20*time.Second {
@@ -173,6 +174,7 @@ func (d *drawer) link(seconds int) int {
 }
 
 func TestANewLinkCarriesEveryEntryOnceAndReconnectingDrawsLittleMore(t *testing.T) {
+	slow.Medium(t)
 	d := newDrawer()
 	d.link(300) // Repeats use up its ordinary allowance.
 	if sent := d.link(10); sent < maxFirms {
@@ -201,6 +203,7 @@ func (d *drawer) wantEveryEntry(t *testing.T) {
 }
 
 func TestASecondNewLinkSoonAfterCarriesEveryEntryToo(t *testing.T) {
+	slow.Medium(t)
 	d := newDrawer()
 	d.link(30)
 	for range 2 {
@@ -323,7 +326,7 @@ func TestARevocationCrossesHoweverManyLinksHaveLostIt(t *testing.T) {
 }
 
 func TestARevocationCrossesAgainToAPeerThatHasForgottenIt(t *testing.T) {
-	bugs.Open(t, 583, bugs.Always)
+	slow.Test(t)
 	o := newOutage(t)
 	for range 2 {
 		o.link(false, CompareEvery)
@@ -331,4 +334,24 @@ func TestARevocationCrossesAgainToAPeerThatHasForgottenIt(t *testing.T) {
 	o.wantRevocation(t)
 	o.nodes[1] = NewGossip(o.lacks, o.sender(1)) // It crashes before it has stored that.
 	o.wantRevocation(t)
+}
+
+func TestAPeerThatAlwaysSaysItHasStartedAgainIsSeldomBelieved(t *testing.T) {
+	slow.Test(t)
+	const links, lasts = 40, 20
+	drawn := func(starts bool) int {
+		d := newDrawer()
+		for range links {
+			if d.confirms = maxFirms; starts {
+				d.from.Hear(d.now, "peer", &protocol.PageHeard{Page: noPage})
+			}
+			d.link(lasts)
+		}
+		return d.work
+	}
+	directory := cost(fullest(protocol.ConnectorRole, 2).All()) / namesPerWork
+	earned := (resweepBurst + links*lasts) / resweepCost
+	if more := drawn(true) - drawn(false); more < directory || more > earned*directory+workBurst {
+		t.Errorf("it drew %d more, having earned %d directories of %d", more, earned, directory)
+	}
 }

@@ -2,14 +2,17 @@ package ledger
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/internal/storage/files"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestThreeReplicasServeAfterARestoreThatAcceptsDamage(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	c := forgetful(t, 3, 0)
 	h := c.replicas[0]
@@ -43,7 +46,7 @@ func TestThreeReplicasServeAfterARestoreThatAcceptsRecentDamage(t *testing.T) {
 func TestARestoreRefusesDamageThatNoOtherReplicaCouldCopy(t *testing.T) {
 	t.Parallel()
 	c, h := withRecentDamage(t)
-	if _, err := Restore(c.node(h), h.disk, RestoreOptions{AcceptDamage: true, Now: c.now}); !errors.Is(err, ErrUnlendable) {
+	if _, err := Restore(c.node(h), h.disk, RestoreOptions{AcceptDamage: true, Now: c.now}); !errors.Is(err, ErrUnlendable) || !strings.Contains(err.Error(), "/history/") {
 		t.Fatalf("it gives %v", err)
 	}
 	rotHistory(t, h, 1) // That mends it.

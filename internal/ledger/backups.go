@@ -31,7 +31,7 @@ var (
 	ErrNoBackup   = errors.New("no folder has a log to restore from: name a backup, or if every copy is gone, add --from-nothing")
 	ErrDamaged    = errors.New("nothing was changed: replace the damaged file from another copy, or add --accept-damage, or move this copy away and so give up what only it has")
 	ErrCutShort   = errors.New("nothing was changed: copy that folder again from a stopped replica or a snapshot, or add --accept-damage, which gives up what only the rest of that log had")
-	ErrUnlendable = errors.New("nothing was changed: replace the damaged file from another copy, or move this copy away and so give up what only it has")
+	ErrUnlendable = errors.New("nothing was changed: replace the damaged file from another copy, or move this copy away and run relay ledger restore with an older backup, which gives up what only this one has")
 	ErrAbandoned  = errors.New("the backup has changes that a later restore gave up, and they may since have been made good: use a backup of the later era, or one from before those changes")
 )
 

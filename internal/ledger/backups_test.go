@@ -15,6 +15,7 @@ import (
 
 	"example.com/relay/internal/storage/files"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -198,6 +199,7 @@ func TestARestoreTakesALogAsFarAsItIsSound(t *testing.T) {
 
 // The replica's own log is the longest, so a restore that is run again must still find that.
 func TestAPowerCutInARestoreLosesNothing(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	c := newCluster(t, 1, 0).up()
 	h := c.replicas[0]
@@ -279,6 +281,7 @@ func TestALogThatCannotBeReadIsNotTakenForNone(t *testing.T) {
 }
 
 func TestARestoreThatCannotWriteACopyDoesNotPassOverIt(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	c := newCluster(t, 1, 0).up()
 	h := c.replicas[0]

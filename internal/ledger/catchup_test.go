@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -14,6 +15,7 @@ import (
 // on a ledger that makes 10,000 changes a second, which is more than pages of
 // their own could bring them.
 func TestManyStreamsCatchUpWithABusyLedger(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	const connectors, backlog, perTick, tick = 100, 5000, 100, 10 * ms
 	c := newCluster(t, 1, 0)

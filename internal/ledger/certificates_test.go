@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/internal/ledger/server/intake"
 	"example.com/relay/internal/ledger/server/questions"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -87,6 +88,7 @@ func questionsTo(notary *member) map[protocol.PaymentID]bool {
 }
 
 func TestDustDelaysNobodyElsesQuestion(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	const dust = protocol.MaxQuestions/2 + 500
 	for name, payer := range map[string]struct {
@@ -187,6 +189,7 @@ func TestNotariesAreToldHowManyPaymentsHaveArrived(t *testing.T) {
 
 // One notary brings the verdicts on a sender's dust, and then another sender's.
 func TestAVerdictDoesNotWaitForDustToSettle(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	const dust = 3000
 	c := newCluster(t, 1, 0)

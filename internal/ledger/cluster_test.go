@@ -62,6 +62,8 @@ type cluster struct {
 
 // A host is one member's machine.
 type host struct {
+	crowding node.Crowding
+
 	held []protocol.PrivateKey // Its key file, if the key has been changed.
 
 	name   string

@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/internal/ledger/native/store"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -29,6 +30,7 @@ func (c *cluster) copyWithoutHistory(h *host, spoil func(*store.Chunk)) {
 }
 
 func TestABadCopyFromBeforeAnUpgradeIsFoundThoughItsFirstRecordsHaveLeft(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, lost := range []int{0, 1, 2} {
 		c := forgetful(t, 3, 0).up()
@@ -227,6 +229,7 @@ func TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt(t *testing.T) {
 }
 
 func TestTheOperatorMayWaiveOldKeysWhoseVolumesAreGone(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, replicas := range []int{1, 3} {
 		c := forgetful(t, replicas, 0).up()

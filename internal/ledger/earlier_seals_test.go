@@ -8,14 +8,17 @@ import (
 
 	"example.com/relay/internal/storage/files"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestATrialsArchiveThatAnEarlierReleaseSealedIsNotTakenForTheLedgers(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	serveBesideATrialsArchive(t, true)
 }
 
 func TestATrialsArchiveIsNotTakenForThatOfALedgerThatIsAsOld(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	serveBesideATrialsArchive(t, false)
 }

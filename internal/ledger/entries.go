@@ -43,8 +43,8 @@ func (l *leader) mayPropose(now protocol.Instant) bool {
 	gap := l.entryGap()
 	l.paced = min(max(l.paced, now), now.Add(entryBurst*gap))
 	at := l.paced.Add(-(entryBurst - 1) * gap)
-	if !l.intake.HasClaims() && l.entered <= now {
-		at = max(at, l.nextBeat())
+	if !l.intake.Pressed() && l.entered <= now {
+		at = min(max(at, l.nextBeat()), l.extraAt(now))
 	}
 	if at > now {
 		l.out.WakeAt(at)
@@ -103,7 +103,7 @@ func (l *leader) apply(at raftlog.Position, data []byte) bool {
 	p := l.proposals[0]
 	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
 	if !onlyRows(p.commands) {
-		l.lister.Committed(l.clock, l.clock.Sub(p.began), l.beat.Every)
+		l.lister.Committed(l.clock, l.clock.Sub(p.began), l.beat.Every, l.commands >= starvedCommands)
 	}
 	l.book.Enter(p.entry)
 	for _, c := range p.commands {

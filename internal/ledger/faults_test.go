@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -46,6 +47,7 @@ func TestNothingConfirmedIsLost(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	if !bytes.Equal(runStorm(t, 1), runStorm(t, 1)) {
 		t.Fatal("two runs of one seed sent different messages")

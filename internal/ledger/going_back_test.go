@@ -15,6 +15,7 @@ import (
 // An operator puts back and restores any earlier disks, in any order, while two members pay and are sometimes away.
 // Whenever a member is served, each transfer that it was confirmed is there, or is in a lost window. And restoring always gets the ledger going again.
 func TestNoLossGoesUndeclaredAndThereIsAlwaysAWayOut(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	seeds := uint64(10)
 	if slow.Wanted() {

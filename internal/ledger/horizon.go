@@ -30,12 +30,16 @@ type ageing struct {
 
 func (a *ageing) ticksPerMark() int { return max(int(a.horizon/marksPerHorizon/TickEvery), 2) }
 
-func (r *Replica) startAgeing(c *config.Node, limits segment.Limits) {
+func (r *Replica) startAgeing(c *config.Node, o Options) {
 	floor := r.book.Floor().Cursor
-	r.ageing = ageing{limits: limits, floors: [2]uint64{floor, floor}}
+	r.ageing = ageing{limits: o.Segments, floors: [2]uint64{floor, floor}}
 	r.setHorizon(c)
 	r.archive = archive.New(archive.Options{
-		Disk: r.fs, Folder: c.ArchiveFolder(), Make: c.Archive == "", Ledger: r.ledger.ID, Out: &r.out, View: r.archiveView,
+		Disk: r.fs, Folder: c.ArchiveFolder(), Make: !c.NamesArchiveFolder(), Ledger: r.ledger.ID, Out: &r.out, View: r.archiveView,
+		Store: o.Store, OnlyCopy: o.OnlyCopy,
+		Accounts: func(owner protocol.PublicKey, after string) *protocol.Balances {
+			return r.book.Owned(owner, after, accountsPerPage)
+		},
 		Damaged: func(err error) {
 			if !r.group.SoleCopy() { // That needs nothing that is in it.
 				r.store.Fail(err)
@@ -61,6 +65,9 @@ func (r *Replica) archiveView() archive.View {
 	if self := r.directory.Member(r.name); self != nil {
 		v.Signer.Firm = self.Firm
 	}
+	if wallet := r.directory.Member(r.ledger.Wallet); wallet != nil {
+		v.Wallet = wallet.Identity()
+	}
 	v.Peers = slices.DeleteFunc(slices.Clone(r.ledger.Replicas), func(name string) bool { return name == r.name })
 	return v
 }
@@ -79,7 +86,8 @@ func (r *Replica) age(from string, input any) {
 		a.ticks = 0
 	}
 	a.served, a.ticks = r.book.Served(), a.ticks+1
-	p := archive.Progress{Log: r.store.Log(), Floor: a.floors[0], From: r.store.From()}
+	p := archive.Progress{Log: r.store.Log(), Floor: a.floors[0], From: r.store.From(), Now: r.book.Now(), Horizon: a.horizon}
+	p.Cursor, p.Rank = r.book.Cursor(), max(slices.Index(r.ledger.Replicas, r.name), 0)
 	if r.store.Retention != 0 {
 		p.ShedBefore = r.book.Now().Add(-r.store.Retention)
 	}

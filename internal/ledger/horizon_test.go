@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/storage/files"
 	"example.com/relay/internal/storage/segment"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -118,6 +119,7 @@ func (c *cluster) wantSameBooks() {
 }
 
 func TestNoKindOfKeyPaysTwiceBeyondTheHorizon(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	c := forgetful(t, 3, 0).up()
 	wallet := c.member("wallet")
@@ -341,6 +343,7 @@ func TestADamagedVolumeIsFetchedAgain(t *testing.T) {
 }
 
 func TestToReplaceEveryReplicaInTurnLosesNoVolumeInSilence(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	c := forgetful(t, 3, 0).up()
 	var want []protocol.EscrowID
@@ -436,6 +439,7 @@ func TestARestoredLedgerDoesNotReadWhatItHasLostFromItsArchive(t *testing.T) {
 }
 
 func TestPowerCutsWhileArchivingLoseNothing(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		c := forgetful(t, 1+2*int(seed%2), seed)

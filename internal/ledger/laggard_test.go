@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -92,6 +93,13 @@ var slownesses = map[string]func(*cluster, *host){
 	"disk":      func(_ *cluster, h *host) { h.slowDisk = 100 * ms },
 	"line":      func(_ *cluster, h *host) { h.aloof = 100 * ms },
 	"processor": func(c *cluster, h *host) { c.stutter(h, func() bool { return true }) },
+	"machine": func(c *cluster, h *host) {
+		for _, other := range c.replicas {
+			c.round(other, "", max(other.crowding, 50))
+		}
+		h.crowding = 100
+		c.round(h, "", h.crowding)
+	},
 }
 
 // steady orders a transfer in each 20 ms, and returns the longest that one of them took, once all have ended.
@@ -105,6 +113,7 @@ func (c *cluster) steady(d time.Duration) (longest *time.Duration) {
 }
 
 func TestASlowLeaderHandsOverToASoundFollower(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for name, slow := range slownesses {
 		for _, replicas := range []int{3, 5} {
@@ -124,6 +133,7 @@ func TestASlowLeaderHandsOverToASoundFollower(t *testing.T) {
 }
 
 func TestNobodyHandsOverForAStallOrWhileAllAreSlow(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	faults := map[string]func(*cluster){
 		"one long round":    func(c *cluster) { c.leader().paused = c.now.Add(500 * ms) },
@@ -134,6 +144,12 @@ func TestNobodyHandsOverForAStallOrWhileAllAreSlow(t *testing.T) {
 			h := c.leader()
 			h.slowDisk = 450 * ms
 			c.after(100*ms, func() { h.slowDisk = 0 })
+		},
+		"machines that differ a little": func(c *cluster) {
+			for _, h := range c.replicas {
+				c.round(h, "", node.Crowding(80))
+			}
+			c.round(c.leader(), "", node.Crowding(100))
 		},
 		"a full machine, of which the leader needs most": func(c *cluster) {
 			for _, h := range c.replicas {
@@ -174,5 +190,52 @@ func TestALoadThatFollowsTheLeadMovesItOnlyOnce(t *testing.T) {
 	}
 	if len(c.leaders) != terms+1 {
 		t.Errorf("the leaders, by term, were %v", c.leaders)
+	}
+}
+
+func TestADemotionInterruptsNoCaller(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	wallet := c.member("wallet").client
+	session, usual := wallet.Session(), wallet.Bounds().Failover
+	c.kill(c.follower())
+	if c.steady(12 * time.Second); wallet.Bounds().Failover <= usual || wallet.Session() != session {
+		t.Errorf("its failover has gone from %v to %v, and its caller from session %d to %d", usual, wallet.Bounds().Failover, session, wallet.Session())
+	}
+}
+
+// One disk that stalls serves some of its writers long before the others, and not always the same ones.
+func TestDisksThatAreAllSlowAndUnevenMoveTheLeadOnceAtMost(t *testing.T) {
+	slow.Medium(t)
+	t.Parallel()
+	for _, longest := range []time.Duration{150 * ms, 400 * ms, 600 * ms, time.Second} {
+		for seed := range uint64(3) {
+			c := newCluster(t, 3, seed).up()
+			c.steady(time.Second)
+			terms := len(c.leaders)
+			for range 40 {
+				for _, h := range c.replicas {
+					h.slowDisk = time.Duration(c.random.Int64N(int64(longest)))
+				}
+				c.steady(1200 * ms)
+			}
+			if len(c.leaders) > terms+1 {
+				t.Errorf("with syncs of up to %v, the lead moved %d times", longest, len(c.leaders)-terms)
+			}
+		}
+	}
+}
+
+func TestNoLeaderLeavesACrowdedMachineWhileTheNetworkSettles(t *testing.T) {
+	t.Parallel()
+	c := withBeats(t, longest...)
+	terms := len(c.leaders)
+	slownesses["machine"](c, c.leader())
+	if c.steady(node.Settling - 2*time.Second); len(c.leaders) != terms {
+		t.Errorf("the leaders, by term, were %v", c.leaders)
+	}
+	if c.steady(5 * time.Second); len(c.leaders) != terms+1 {
+		t.Errorf("in the end the leaders, by term, were %v", c.leaders)
 	}
 }

@@ -92,6 +92,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.callAbsent()
 		l.tickReconciling()
 		l.soundCallers(now)
+		l.reassureWaiting()
 	}
 	if _, ok := input.(node.Reload); ok {
 		l.review()
@@ -220,7 +221,7 @@ func (l *leader) ready(now protocol.Instant) {
 	l.noteBreak(now, logTime)
 	l.answer(l.intake.Enter(logTime))
 	// Votes wait for the next entry, since to count them sooner would settle nothing sooner, and signatures are cheaper by the batch.
-	if !l.verdicts.Heard() || l.mayPropose(now) {
+	if l.verdicts.Heard() == 0 || l.mayPropose(now) {
 		l.countVotes()
 		l.answer(l.intake.Enter(logTime))
 	}
@@ -237,6 +238,7 @@ func (l *leader) ready(now protocol.Instant) {
 	l.lister.Ready(now, l.strain)
 	l.callers.Flush()
 	l.wakeToTick(now)
+	l.lull(now)
 }
 
 func (l *leader) countVotes() {

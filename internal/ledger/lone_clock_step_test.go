@@ -10,6 +10,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -26,6 +27,7 @@ func loneWithoutNotaries(t *testing.T) *cluster {
 // One clock is a year ahead for a second, and is then put right. A restart follows, as an operator would try one.
 // Ten minutes later the ledger must take payments again.
 func TestALedgerOutlivesOneSecondOfABadClock(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for name, replicas := range map[string]int{"control, three replicas": 3, "one replica": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -343,6 +345,7 @@ func TestALeapThatLastsCutsShortNoEscrowWhosePayeeDisputesIt(t *testing.T) {
 
 // It may be the payee whose clock is wrong, or who lies.
 func TestAPayeeHoldsALeapOffOnlyWhileItsEscrowCouldBeAlive(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for expiry, wait := range map[time.Duration]time.Duration{3 * time.Minute: 3 * time.Minute, year: horizon} {
 		c, _ := leapBesideAPayee(t, expiry, "carol")

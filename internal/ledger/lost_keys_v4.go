@@ -53,7 +53,7 @@ func (l *leader) readOldKeys() {
 	s := &l.keySearch
 	s.reading = true
 	var page []*settled.Record
-	walk := walkHistory("", s.after, false, 0, maxPage)
+	walk := walkHistory("", nil, s.after, false, 0, maxPage)
 	l.archive.Read(l.name, "", func(reader *archive.Reader) (refusal protocol.Refusal) {
 		page, refusal = reader.Page(walk)
 		return refusal

@@ -117,6 +117,7 @@ var changes = []struct{ from, to, voters string }{
 }
 
 func TestMembersChangeWithNoPauseInPayments(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, change := range append(changes, struct{ from, to, voters string }{"vvvv", "vvv-", "012"}) {
 		c := newListed(t, change.from, 0).up()
@@ -139,6 +140,7 @@ func TestMembersChangeWithNoPauseInPayments(t *testing.T) {
 
 // Each run stops the world at one more of the moments at which any replica's term or roster changes.
 func TestAChangeOfMembersOutlastsAFaultAtEachStep(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	faults := map[string]func(c *cluster, leader *host, old map[*host]*memdisk.Disk){
 		"a power cut": func(c *cluster, _ *host, _ map[*host]*memdisk.Disk) {
@@ -219,6 +221,7 @@ func TestALedgerGoesOnIfOnlyTheMemberThatIsGoingOutHasTheRecord(t *testing.T) {
 }
 
 func TestASpareTakesALostVotersPlaceAndGivesItBack(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for lost, voters := range []string{"123", "023", "013"} {
 		c := newListed(t, "vvvsf", 0).up()
@@ -392,6 +395,7 @@ func TestALeaderThatIsToldToStopHandsOverFirst(t *testing.T) {
 }
 
 func TestNothingConfirmedIsLostAsMembersChange(t *testing.T) {
+	slow.Medium(t)
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

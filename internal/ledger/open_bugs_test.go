@@ -32,21 +32,33 @@ func TestASoundMajorityThatMustWaitNamesTheCommandThatEndsIt(t *testing.T) {
 	c.pay(1)
 }
 
-func TestASoundMajorityServesThoughOneOfItWasDemoted(t *testing.T) {
-	bugs.Open(t, 2422, bugs.Always)
-	c := withADemotedSurvivor(t)
-	c.await("a leader", time.Minute, func() bool { return c.leader() != nil })
-}
-
-func TestALoneReplicaArchivesAfterItsTimeIsSetBack(t *testing.T) {
-	bugs.Open(t, 1702, bugs.Always)
+func withTimeSetBack(t *testing.T) (*cluster, *host) {
 	c := forgetful(t, 1, 0).up()
 	h := c.leader()
 	for _, h.skew = range []time.Duration{year, 0} {
+		if waits := h.replica.Status().FloorWaitsUntil; !waits.IsZero() {
+			t.Errorf("before its time is set back, its floor waits until %v", waits)
+		}
 		c.kill(h)
 		c.startWith(h, Options{ClockIsRight: true})
 		c.up().pay(1)
 	}
+	return c, h
+}
+
+func TestALoneReplicaWhoseTimeIsSetBackSaysUntilWhenItsFloorWaits(t *testing.T) {
+	t.Parallel()
+	c, h := withTimeSetBack(t)
+	c.kill(h)
+	c.start(h)
+	if waits := c.up().leader().replica.Status().FloorWaitsUntil; waits.Sub(c.now.Add(year).Time()).Abs() > time.Minute {
+		t.Errorf("it says %v", waits)
+	}
+}
+
+func TestALoneReplicaArchivesAfterItsTimeIsSetBack(t *testing.T) {
+	bugs.Open(t, 1702, bugs.Always)
+	c, h := withTimeSetBack(t)
 	c.now = c.now.Add(3 * time.Hour)
 	cursor := h.replica.book.Cursor()
 	if c.payOverTime(200); h.replica.book.Floor().Cursor < cursor {

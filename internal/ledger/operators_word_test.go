@@ -14,6 +14,7 @@ import (
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/storage/segment"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -58,11 +59,13 @@ func TestAnOldVolumeDoesNotSpeakForTheUncommittedEndOfABackup(t *testing.T) {
 }
 
 func TestAnOldVolumeDoesNotSpeakForAnUncommittedEndThatIsLongerThanIt(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	restoreWithUncommitted(t, 12, RestoreOptions{}, false)
 }
 
 func TestAnOldVolumeDoesNotSpeakForAnUncommittedEndInAWidenedWindow(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	restoreWithUncommitted(t, 12, RestoreOptions{LostSince: 1}, false)
 }
@@ -130,6 +133,7 @@ func restoreWithUncommitted(t *testing.T, transfers int, o RestoreOptions, unrec
 }
 
 func TestAReplicaMayNotStopWhileAnotherIsFarBehind(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	followers := c.without(c.leader())
@@ -158,6 +162,7 @@ func TestALeaderMayNotStopIfItsFollowersCannotReachEachOther(t *testing.T) {
 }
 
 func TestADamagedVolumeDoesNotKeepLaterOnesFromBeingFetched(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	c := forgetful(t, 3, 0).up()
 	c.payOverTime(30)

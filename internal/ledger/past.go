@@ -114,6 +114,7 @@ func (d *disk) readSetAside() (remains []replication.Remains, err error) {
 			continue
 		}
 		log, damage := raftlog.Read(d.fs, d.path(name))
+		log.SkipToCheckpoint()
 		founders := superblock.Founders(d.fs, d.path(name)) // Without them, only the log's entries can show its history.
 		remains = append(remains, replication.Remains{Log: log, Founders: founders, Damaged: damage != nil, Outdated: !slices.Contains(recent, name)})
 		slog.Warn("there is data that was set aside", "in", d.path(name), "term", log.End().Term, "index", log.End().Index, "damage_to_its_log", damage)

@@ -16,6 +16,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/storage/files"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -135,6 +136,7 @@ func TestAMajorityOfCorruptDisksAreCopiedAfreshOnlyFromOneThatHasEverything(t *t
 
 // Each replica has a bad bit in its history. Their operator puts the disks back, and mends them from backups.
 func TestDisksThatArePutBackHaveAllThatWasConfirmed(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	const transfers, state = 200, "/data/replica/state/history/"
 	c := newCluster(t, 3, 0).up()
@@ -268,6 +270,7 @@ func TestNobodyCopiesFromADiskOfAnotherHistory(t *testing.T) {
 
 // However the first start is interrupted, no replica may take another for a stranger.
 func TestReplicasThatStartAmidCrashesAreOfOneHistory(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for seed := range uint64(*seeds) {
 		c := newCluster(t, 3+2*int(seed%2), seed)

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 func TestPruningKeepsEverySlotAndEveryReceipt(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	wallet, deadline := c.member("wallet"), c.now.Add(time.Hour)

@@ -187,6 +187,8 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 		w, _ := walkOf(m)
 		if !w.Backward && !in.recalled { // Any that it passes over are too early.
 			w.From = l.skipEarlier(max(w.From, l.store.From()), m.Since)
+		} else if !in.recalled {
+			w = l.skipLater(w, m.Until)
 		}
 		limit := m.Limit
 		if limit <= 0 {

@@ -36,9 +36,9 @@ func (s source) walk(r *Replica, w archive.Walk) iter.Seq[*settled.Record] {
 	return w.In(r.store.Records, w.From)
 }
 
-func walkHistory(account string, from uint64, backward bool, since protocol.Instant, limit int) archive.Walk {
-	return archive.Walk{From: from, Backward: backward, Since: since, Limit: limit, In: func(s *settled.Records, from uint64) iter.Seq[*settled.Record] {
-		return s.History(account, from, backward)
+func walkHistory(account string, only *protocol.Sieve, from uint64, backward bool, since protocol.Instant, limit int) archive.Walk {
+	return archive.Walk{Account: account, From: from, Backward: backward, Since: since, Limit: limit, In: func(s *settled.Records, from uint64) iter.Seq[*settled.Record] {
+		return s.Sift(account, only, from, backward)
 	}}
 }
 
@@ -51,15 +51,15 @@ func walkOf(request wire.Value) (w archive.Walk, ok bool) {
 			from = protocol.Present
 		}
 		if m.Account == "" || m.Limit <= 0 {
-			return walkHistory(m.Account, from, m.Backward, m.Since, maxPage), true
+			return walkHistory(m.Account, m.Only, from, m.Backward, m.Since, maxPage), true
 		}
-		return walkHistory(m.Account, from, m.Backward, m.Since, min(m.Limit, maxPage)), true
+		return walkHistory(m.Account, m.Only, from, m.Backward, m.Since, min(m.Limit, maxPage)), true
 	case *protocol.ReadHops:
 		if m.Escrow == nil && !m.Held {
-			return walkHistory(m.Account, m.From, true, m.Since, maxHops), true
+			return walkHistory(m.Account, nil, m.From, true, m.Since, maxHops), true
 		}
 	case *protocol.Export:
-		return walkHistory("", m.After, false, 0, maxPage), true
+		return walkHistory("", nil, m.After, false, 0, maxPage), true
 	case *protocol.Executions:
 		in := func(s *settled.Records, from uint64) iter.Seq[*settled.Record] { return s.Executions(m.Account, from) }
 		return archive.Walk{From: m.Before, Backward: true, Since: m.Since, Limit: maxPage, In: in}, true
@@ -152,6 +152,9 @@ func (r *Replica) fetchFor(caller string, request wire.Value, done func(source, 
 	if !paged && !sought || search.Before == 0 && r.leftBefore(max(w.Since, search.Since)) {
 		return false
 	}
+	if m, ok := request.(*protocol.History); ok {
+		w = r.skipLater(w, m.Until)
+	}
 	found, cursor := source{recalled: true}, r.book.Cursor()
 	r.archive.Read(caller, accountRead(request), func(reader *archive.Reader) (refusal protocol.Refusal) {
 		if paged {
@@ -177,6 +180,16 @@ func (r *Replica) fetchFor(caller string, request wire.Value, done func(source, 
 func (l *leader) readArchive(c *caller, m *protocol.Request) bool {
 	if l.store.From() == 0 {
 		return false
+	}
+	if list, ok := m.Body.(*protocol.ListAccounts); ok {
+		return c.Wallet && l.archive.OldAccounts(c.Name, c.Key, list, l.book.Disorder().Cursor, func(page *protocol.Balances) {
+			if l.leader != l || c.Gone() {
+				return
+			} else if page == nil {
+				page = l.book.Owned(c.Key, list.After, accountsPerPage)
+			}
+			l.out.Send(c.Name, &protocol.Reply{Tag: m.Tag, Body: page})
+		})
 	}
 	account := accountRead(m.Body)
 	return (account == "" || c.MayRead(account, l.book) == protocol.OK) && l.fetchFor(c.Name, m.Body, func(found source, refusal protocol.Refusal) {

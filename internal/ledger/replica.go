@@ -64,6 +64,7 @@ type Replica struct {
 	umpire       *failover.Umpire
 	favoured     []node.Favour
 	strain       node.Strain
+	leisure      node.Leisure
 	setsBeat     time.Duration // Zero unless its operator has set one.
 	portion      portion
 	leap         leapGuard
@@ -124,7 +125,7 @@ func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
 	}
 	r.leap.boot = r.recallBoot(o.Boot)
 	r.store.Retention, r.setsBeat = c.Retention.Duration, c.Beat.Duration
-	r.startAgeing(c, o.Segments)
+	r.startAgeing(c, o)
 	if o.Vouched && block.Past.Unfilled {
 		slog.Warn("a disk that began empty cannot be vouched for until it has caught up")
 		o.Vouched = false
@@ -241,6 +242,10 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.fillVacancy(m.Config)
 		return
 	}
+	if _, stalled := input.(node.Stalled); stalled {
+		r.umpire.Stalled(from)
+		return
+	}
 	r.clock = now
 	if tick, ok := input.(node.Tick); ok {
 		r.tickLeap(tick.Passed) // Before the clock is judged, since it may account for a stall.
@@ -265,6 +270,8 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.informed[from] = true
 	case node.Strain:
 		r.strain = m
+	case node.Leisure:
+		r.leisure = m
 	case node.Tick:
 		r.appliedTicks += min(r.appliedTicks, 1)
 		r.tellHalt()
@@ -381,7 +388,9 @@ func (r *Replica) announceFragile() {
 	if fragile, lone := r.group.Fragile(), r.group.Size() == 1; fragile != r.fragile || lone != r.lone {
 		r.fragile, r.lone = fragile, lone
 		for _, name := range slices.Sorted(maps.Keys(r.greeted)) {
-			r.announce(name)
+			m := r.leading()
+			m.GoesOn = true
+			r.out.Send(name, m)
 		}
 	}
 }
@@ -411,19 +420,22 @@ func (r *Replica) greetListeners() {
 	}
 }
 
-func (r *Replica) announce(to string) {
+func (r *Replica) announce(to string) { r.out.Send(to, r.leading()) }
+
+func (r *Replica) leading() *protocol.Leading {
 	m := new(protocol.Leading)
 	if r.leader != nil {
 		m.Term, m.Era = r.leader.term, r.book.History().Head().Era
 		m.Fragile, m.Lone = r.fragile, r.lone
 	}
-	r.out.Send(to, m)
+	return m
 }
 
 // machine is the replica as its group sees it.
 type machine struct{ *Replica }
 
-func (m machine) Apply(at raftlog.Position, data []byte) {
+func (m machine) Apply(at raftlog.Position, offset uint64, data []byte) {
+	m.book.Locate(offset, data)
 	m.appliedTicks = max(m.appliedTicks, 1)
 	if m.leader == nil || !m.leader.apply(at, data) {
 		m.applyEntry(at.Index, data)
@@ -466,6 +478,11 @@ func (m machine) Save() (uint64, func() []store.Pair) {
 func (m machine) Passing() (bytes, room int) {
 	disk := m.gauge.Last
 	return m.book.UnsavedHeldBytes(), int(disk.Free-min(2*disk.Floor(), disk.Free)) / 3
+}
+
+// MayKeepLog is false on a disk that is short of space, where only files that are written over can be relied on.
+func (m machine) MayKeepLog() bool {
+	return m.store.Retention == 0 && m.gauge.Level == space.Ample && m.group.Revision() >= roster.ByProof
 }
 
 func (m machine) Forgotten() uint64 { return m.ageing.floors[0] }

@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/ledger/server/intake"
 	"example.com/relay/internal/ledger/server/proofs"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -54,6 +55,7 @@ func (c *cluster) request(from string, body wire.Value) {
 }
 
 func TestAReservedClaimWaitsOnlyForThoseThatExpireSooner(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	const each = 40
 	for _, kind := range []string{"repeated", "false", "real"} {

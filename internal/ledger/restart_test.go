@@ -19,6 +19,7 @@ import (
 	"example.com/relay/internal/ledger/replication/roster"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -449,6 +450,7 @@ func TestAPauseOfEveryReplicaDoesNotPutOffAnExpiry(t *testing.T) {
 
 // These times are simulated, so they are the protocol's and not the machine's.
 func TestFailoverIsQuick(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, test := range []struct {
 		trip, limit time.Duration
@@ -477,6 +479,7 @@ func TestFailoverIsQuick(t *testing.T) {
 }
 
 func TestReplicasFarApartKeepTheirLeaderAndReplaceIt(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{80 * ms, 200 * ms, 400 * ms} {
 		var worst time.Duration
@@ -502,6 +505,7 @@ func TestReplicasFarApartKeepTheirLeaderAndReplaceIt(t *testing.T) {
 
 // A message takes as long as a follower's turn, so two requests for pre-votes often cross. It takes many seeds to see both rivals give way.
 func TestDistantRivalsDoNotBothMakeWay(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	const roundTrip = 400 * ms
 	for seed := range uint64(100) {
@@ -533,6 +537,7 @@ func TestADeafLeaderIsReplacedAsQuickly(t *testing.T) {
 }
 
 func TestSlowDisksNeitherUnseatALeaderNorPreventAnElection(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for seed := range uint64(*seeds) {
 		c := newCluster(t, 3+2*int(seed%2), seed)
@@ -550,6 +555,7 @@ func TestSlowDisksNeitherUnseatALeaderNorPreventAnElection(t *testing.T) {
 }
 
 func TestSlowAcknowledgementsCostNeitherThroughputNorTheLead(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	c := newCluster(t, 3, 0)
 	c.trip = 100 * ms

@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -45,6 +46,7 @@ func (c *cluster) heal(h *host) {
 func (h *host) ready() bool { return h.core != nil && h.replica.Unready() == nil }
 
 func TestEachSurvivorOfThreeCanBeRestartedInTurn(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for seed := range uint64(*seeds) {
 		c := newCluster(t, 3, seed).up()
@@ -90,6 +92,7 @@ func TestEachSurvivorOfThreeCanBeRestartedInTurn(t *testing.T) {
 }
 
 func TestWithOneOfFiveGoneARestartCostsAtMostAFailover(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for seed := range uint64(*seeds) {
 		c := newCluster(t, 5, seed).up()
@@ -272,6 +275,7 @@ func (c *cluster) wantNeedsVouch(h *host) {
 }
 
 func TestALedgerSaysAtOnceWhenItNeedsAVouch(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for name, fault := range map[string]func(c *cluster, gone, h, other *host){
 		"a restart before the demotion": func(c *cluster, gone, h, _ *host) {
@@ -473,6 +477,7 @@ func TestOneRestartedVoterDoesNotFillTheOther(t *testing.T) {
 
 // This is TestNothingConfirmedIsLost, with outages that are long enough for demotions.
 func TestNothingConfirmedIsLostAsVotersComeAndGo(t *testing.T) {
+	slow.Medium(t)
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

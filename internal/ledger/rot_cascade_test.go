@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -53,6 +54,7 @@ func (c *cluster) payWithLongNotes(transfers int) {
 // Each replica has one flipped bit, in a different old record. So every record has two good copies, and every log and every
 // balance has three. The ledger may mend itself, or stop for its operator. It may not serve as if nothing had ever happened.
 func TestOneBadBitOnEachReplicaDoesNotStartTheLedgerAgainFromGenesis(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	const transfers = 200
 	for name, rotten := range map[string]int{"control, on one replica": 1, "on each replica": 3} {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -85,6 +86,7 @@ func (w *writer) wantRows() {
 }
 
 func TestRowsOutliveCheckpointsSnapshotsAndPowerCuts(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	w := c.writer()

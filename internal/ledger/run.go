@@ -27,6 +27,7 @@ import (
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/storage/machineid"
+	"example.com/relay/internal/storage/objects"
 	"example.com/relay/internal/storage/segment"
 	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
@@ -52,6 +53,9 @@ type Options struct {
 	ClockIsRight bool
 	// Boot is the machine's own count of time, against which a lone replica checks its clock.
 	Boot Boot
+	// Store has its archive, unless that is an ordinary folder. With OnlyCopy, what is there leaves its disk.
+	Store    objects.Store
+	OnlyCopy bool
 
 	// Tests make these small. Zero means the default.
 	CheckpointBytes int // How much log to apply between checkpoints.
@@ -79,6 +83,11 @@ func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
 	o.Now = protocol.InstantOf(time.Now())
 	o.Place = machineid.Place(c.Resolve(c.Data))
 	o.Boot = Boot{machineid.Boot(), node.Uptime}
+	var err error
+	if o.Store, err = objects.OpenArchive(ctx, c, w.Disk); err != nil {
+		return err
+	}
+	o.OnlyCopy = c.StoreSettings().OnlyCopy
 	replica, err := Open(c, w.Disk, o)
 	if err != nil {
 		return err

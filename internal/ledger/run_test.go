@@ -16,6 +16,7 @@ import (
 	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/loopback"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -49,6 +50,7 @@ func (p *payer) Ready(now protocol.Instant) node.Effects {
 
 // This test has real sockets and real files.
 func TestADeadReplicaIsReplacedWhileTheLedgerRuns(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	model, folder := newCluster(t, 3, 0), t.TempDir()
 	members, path := model.directory.Members[:4], filepath.Join(folder, "directory.json")
@@ -131,6 +133,7 @@ func TestADeadReplicaIsReplacedWhileTheLedgerRuns(t *testing.T) {
 }
 
 func TestAReplicaStopsThoughItsArchiveHangs(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	model, path := newCluster(t, 1, 0), filepath.Join(t.TempDir(), "directory.json")
 	self := model.directory.Members[0]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/protocol"
 )
 
@@ -65,6 +66,18 @@ func (l *leader) soundCallers(now protocol.Instant) {
 		if c.Wallet || c.Connector && (i == l.ticks%len(all) || noWallet && c.Name == s.speaker) {
 			s.sounded = cmp.Or(s.sounded, now)
 			l.out.Send(c.Name, &protocol.Echo{})
+		}
+	}
+}
+
+// reassureWaiting tells the nodes that stand by that we still lead. Each would otherwise keep writing to every replica.
+func (l *leader) reassureWaiting() {
+	if l.ticks%int(ledgerclient.SoundPeriod(l.ledger.Bounds())/TickEvery) != 0 {
+		return
+	}
+	for _, c := range l.callers.Watching() {
+		if c.Waits {
+			l.out.Send(c.Name, &protocol.Echo{Answer: true})
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/replication/superblock"
 	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -57,6 +58,7 @@ func TestALogThatWasSetAsideIsSalvagedThoughItIsNotKnownToBeCommitted(t *testing
 }
 
 func TestALedgerWaitsForWhatIsOnlyInAStoreThatWasSetAside(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, damage := range []bool{false, true} {
 		c := newCluster(t, 3, 0)
@@ -75,6 +77,7 @@ func TestALedgerWaitsForWhatIsOnlyInAStoreThatWasSetAside(t *testing.T) {
 
 // Only one disk is affected, so nobody may have to wait for an operator.
 func TestACorruptLeaderWithAnUncommittedEntryRecoversFromAPowerCut(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		c := newCluster(t, replicas, 0).up()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/server/callers"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -38,6 +39,7 @@ func place(shown []protocol.Escrow, p *protocol.Prepare, state protocol.State) i
 }
 
 func TestNewsDoesNotWaitBehindAnothersDust(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, failover := range []bool{false, true} {
 		t.Run(fmt.Sprint("failover=", failover), func(t *testing.T) {

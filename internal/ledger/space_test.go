@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/storage/space"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -359,6 +360,7 @@ func TestNothingIsLockedUnderACommitteeThatIsShortOfSpace(t *testing.T) {
 // Account 2 has parked more dust than the committee's ration for this ledger, and it falls due before account 1's escrows.
 // The notaries are scripted: they refund what they are asked about until the ration is used up. What n3 says is a lie.
 func TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor(t *testing.T) {
+	slow.Medium(t)
 	dustAtTheFloor(t, map[string]dustCase{
 		"all at once":     {replicas: 1, lie: math.MaxInt},
 		"a few at a time": {replicas: 1, apart: 5 * ms},
@@ -366,6 +368,7 @@ func TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor(t *testing.T) {
 }
 
 func TestARationOutlastsAPauseOfTheNotariesAndAChangeOfLeader(t *testing.T) {
+	slow.Medium(t)
 	dustAtTheFloor(t, map[string]dustCase{
 		"a pause":      {replicas: 1, fault: func(c *cluster) { c.pass(8 * time.Second) }},
 		"a new leader": {replicas: 3, fault: func(c *cluster) { c.kill(c.leader()); c.pass(8 * time.Second) }},

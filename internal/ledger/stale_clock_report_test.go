@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -61,6 +62,7 @@ func TestAClockThatWasMendedLongAgoDoesNotHelpAnotherToMoveTime(t *testing.T) {
 // A replica dies, perhaps with a bad clock, and later one of the others' clocks goes wrong. The log's time must neither run ahead,
 // which refunds escrows that are still owed, nor lag, which lets a late claim execute.
 func TestOneBadClockDoesNotMoveTimeWhileAReplicaIsDown(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	const day = 24 * time.Hour
 	for _, replicas := range []int{3, 5} {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/node/maystop"
 	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
@@ -41,6 +42,9 @@ func (r *Replica) MayStop() error {
 func (r *Replica) answerStanding(from string, m *maystop.Question) {
 	if slices.Contains(r.ledger.Replicas, from) && (m.For == "" || m.For != r.name && slices.Contains(r.ledger.Replicas, m.For)) {
 		maystop.Answer{Question: *m, CaughtUp: r.Unready() == nil, Time: r.book.Now()}.Send(&r.out, from, r.otherVoters())
+	} else if r.directory.Is(from, config.Notary) && m.For == "" {
+		// Whatever a replica has applied is committed, and no later entry of the era can undo this answer.
+		r.out.Send(from, &maystop.Answer{Question: *m, CaughtUp: r.Unready() == nil && r.book.DoneWith(m.Group), Time: r.book.Now()})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/ledger/native/settled"
@@ -58,6 +59,8 @@ type Status struct {
 	// Floor is the last cursor that is beyond the horizon, and Archived the last that has left this replica's own store.
 	Floor    uint64 `json:"floor"`
 	Archived uint64 `json:"archived"`
+	// FloorWaitsUntil is the wrong time from which the ledger's was set back. Nothing more leaves for the archive until a horizon after it.
+	FloorWaitsUntil time.Time `json:"floor_waits_until,omitzero"`
 	// ArchiveFault says why its archive cannot be written or read, and ArchiveLacks that there are volumes which that has never had.
 	ArchiveFault string        `json:"archive_fault,omitempty"`
 	ArchiveLacks bool          `json:"archive_lacks,omitempty"`
@@ -79,6 +82,9 @@ func (r *Replica) Status() Status {
 	s.Unsaved = r.store.Unsaved()
 	s.Floor, s.Archived, s.ArchiveLacks = r.book.Floor().Cursor, r.store.From(), r.archive.Lacking()
 	s.UnprovenVolumes, s.MajoritySite = r.archive.Unproven(), r.majoritySite()
+	if wrong := r.book.Disorder().Time; r.book.Now() < wrong && wrong != protocol.Never {
+		s.FloorWaitsUntil = wrong.Time()
+	}
 	if fault := r.archive.Fault(); fault != nil {
 		s.ArchiveFault = fault.Error()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -23,6 +24,7 @@ func (c *cluster) moveInTurn(hosts []*host) (left []*memdisk.Disk) {
 
 // A majority were moved in turn. The new site is cut off, and the old machines are switched on. Nobody has given any word.
 func TestOldMachinesThatComeBackDoNotMakeASecondLedger(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		for first := range replicas/2 + 1 {
@@ -108,6 +110,7 @@ func TestOldMachinesWaitThoughTheThirdHasLostItsDisk(t *testing.T) {
 
 // A majority were moved in turn, and the replicas that stayed have forgotten it. The last of the old machines may only have been frozen.
 func TestOldMachinesWaitWhateverTheOthersHaveForgotten(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		for _, others := range []string{"empty", "older"} {

@@ -11,15 +11,18 @@ import (
 	"example.com/relay/internal/storage/files"
 	"example.com/relay/internal/storage/segment"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 func TestATrialsArchiveIsNotServedThoughItHasNoThroughFile(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	serveBesideAnUnmarkedArchive(t, (*cluster).restart)
 }
 
 func TestATrialsArchiveIsNotServedAfterAKillAsTheReplicaCatchesUp(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	serveBesideAnUnmarkedArchive(t, func(c *cluster, h *host, disk *memdisk.Disk) {
 		must(t, files.Replace(disk, "/data/archive/.through", []byte("damaged\n"))) // So that nothing has been moved by then.
@@ -31,6 +34,7 @@ func TestATrialsArchiveIsNotServedAfterAKillAsTheReplicaCatchesUp(t *testing.T) 
 }
 
 func TestATrialsArchiveIsNotServedThoughItWasTakenOverBeforeTheUpgrade(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	serveBesideAnUnmarkedArchive(t, func(c *cluster, h *host, disk *memdisk.Disk) {
 		c.kill(h)
@@ -150,6 +154,7 @@ func TestNamelessVolumesThatNothingProvesWaitForTheOperator(t *testing.T) {
 
 // They were away from every replica at the upgrade, and no read of the follower's own needs them.
 func TestNamelessVolumesThatComeBackToAFollowerAreLent(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	c := forgetful(t, 3, 0).up()
 	c.sealNameless()

@@ -50,7 +50,7 @@ func TestDataThatIsTooNewIsNotTakenForCorrupt(t *testing.T) {
 func TestALogEntryThatIsTooNewStopsTheReplica(t *testing.T) {
 	t.Parallel()
 	r := newCluster(t, 3, 0).up().follower().replica
-	machine{r}.Apply(raftlog.Position{Index: 99, Term: 99}, later)
+	machine{r}.Apply(raftlog.Position{Index: 99, Term: 99}, 0, later)
 	if err := r.store.Err(); !errors.Is(err, wire.ErrTooNew) || errors.Is(err, store.ErrCorrupt) {
 		t.Errorf("applying it gives %v", err)
 	}

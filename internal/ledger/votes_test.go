@@ -315,6 +315,22 @@ func TestAReminderIsAnsweredOnceAndOnlyIfTheVerdictWasMissed(t *testing.T) {
 	}
 }
 
+// A leader that has paused reads its links in any order.
+func TestAReminderThatOvertakesItsSealsIsNotAnswered(t *testing.T) {
+	t.Parallel()
+	p := newPoll(t)
+	deputy := p.member(p.nameOf(1))
+	p.member("wallet").ok(p.payment)
+	p.pass(time.Second)
+	p.from(1, &protocol.Reminder{Committee: ours.ID(), Payments: []protocol.PaymentID{p.payment.Terms.ID()}})
+	p.pass(50 * ms)
+	p.from(0, p.gathered())
+	p.pass(time.Second)
+	if answers := heard[*protocol.Reminder](deputy); len(answers) > 0 {
+		t.Errorf("it says that it has missed %+v", answers[0])
+	}
+}
+
 // The others vote directly while one member straggles, so that it is listed. One that only leaves it to the carrier must not be.
 func TestAVoteThatCameOnlyInASealIsAsLateAsThat(t *testing.T) {
 	t.Parallel()

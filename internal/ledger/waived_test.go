@@ -6,10 +6,12 @@ import (
 
 	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/ledger/native/store"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 func TestAKeyFromAFastClockStaysInDoubtAfterAWaiver(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for fast, first := range map[time.Duration]protocol.Refusal{
 		2 * time.Minute: protocol.OK, 299 * time.Second: protocol.OK, 6 * time.Minute: protocol.TooMuchTime, 24 * time.Hour: protocol.TooMuchTime,
@@ -124,6 +126,7 @@ func TestAfterARestoreOfAnEarlierReleasesBackupNoKeyIsProvablyNew(t *testing.T) 
 }
 
 func TestABanksLedgerThatLosesWhatAnEarlierReleasePaidWaitsForItsOperator(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for name, row := range map[string]struct{ earlier, pooledBefore, pooledAfter, waits bool }{
 		"no pool":              {true, false, false, false},

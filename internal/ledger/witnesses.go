@@ -104,7 +104,9 @@ func (l *leader) hearWitness(from string, m *protocol.Witness) {
 	if m.Signed != nil && len(m.Signed.Eras) > protocol.MaxSignedEras {
 		m = &protocol.Witness{Seen: m.Seen}
 	}
-	delete(w.unowned, from)
+	if m.Signed != nil { // A head is no less proof for its member's having forgotten it since.
+		delete(w.unowned, from)
+	}
 	if s := m.Signed; s != nil && l.disproves(s) {
 		seen, lacks = s.Head, true
 		l.weigh(from, m)

@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -103,6 +104,7 @@ func TestALedgerOnOldDisksServesNobodyAndStopsUntilItIsRestored(t *testing.T) {
 
 // Old disks use the same terms again, and the log has grown past the head and been compacted.
 func TestAHeadIsMissedHoweverLongTheLedgerHasGoneOn(t *testing.T) {
+	slow.Medium(t)
 	forEachSize(t, func(c *cluster) {
 		carol := c.member("carol")
 		carol.client.Watch(protocol.Watch{}, func(*protocol.Changes) {})

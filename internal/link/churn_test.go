@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -57,6 +58,7 @@ func (l *logged) has(words string) bool {
 
 // All the meshes share one pool of buffers and one table of descriptors. Small sockets make writes partial, and both ends keep ending links.
 func TestLinksThatKeepEndingMixUpNothing(t *testing.T) {
+	slow.Medium(t)
 	const clients, enough = 6, 3000
 	d := directory(t)
 	for i := range clients {

@@ -45,6 +45,7 @@ type conn struct {
 	close    context.CancelFunc
 
 	tellsStalls bool
+	ports       uint64 // As in a Departure.
 
 	machine string        // Which of the peer's nodes it is with,
 	rank    atomic.Uint64 // and that one's rank.
@@ -53,6 +54,7 @@ type conn struct {
 	skipping sync.Once // Warns of the first message that we do not know.
 
 	// For whoever reads it.
+	proxied  bool   // The owner has been told so.
 	heard    bool   // A message has been read.
 	owing    bool   // The peer may have sent more than its rate.
 	partial  []byte // The start of the next message.
@@ -64,6 +66,7 @@ type conn struct {
 	handled chan struct{} // Tells stream that this is back within the window.
 	named   *named        // Nil unless it was dialled by a host name.
 	owed    atomic.Int32  // Batches that are yet to be encoded.
+	served  atomic.Bool   // The handshake is done.
 	pumped  atomic.Bool   // The handshake is done, and no write can block.
 
 	mu      sync.Mutex
@@ -92,7 +95,7 @@ func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 	c.paced = peer.Role != config.Replica || m.role == config.Notary || m.ledger != "" && m.ledger != peer.Ledger
 	c.mayQueue = m.role == config.Connector && peer.Role == config.Replica || m.role == config.Replica && peer.Role == config.Connector
 	c.tellsStalls = m.Stalls && (m.role == config.Replica) != (peer.Role == config.Replica)
-	c.ctx, c.close = context.WithCancel(m.ctx)
+	c.ctx, c.close = context.WithCancel(m.linkContext())
 	return c
 }
 
@@ -149,7 +152,9 @@ func (c *conn) giveWay(accepted *conn) bool {
 func (c *conn) serve(secured *tls.Conn) {
 	m, k, socket := c.mesh, secured.NetConn().(*carrier), net.Conn(secured)
 	m.versions.agreed(c.peer)
+	c.served.Store(true)
 	fd := fdOf(k.Conn)
+	c.ports = portsOf(k.Conn, c.inbound)
 	if m.Tap != nil {
 		socket = m.Tap(c.machine, socket)
 	} else if m.pump != nil && k.detach() == nil {
@@ -278,7 +283,7 @@ func (c *conn) drain() {
 func (c *conn) transmit(batch []byte) {
 	var err error
 	if len(batch) > 0 {
-		batch = depart(batch)
+		batch = c.depart(batch)
 	}
 	if c.carrier.detached {
 		for rest := batch; len(rest) > 0 && err == nil; rest = rest[min(len(rest), writeSize):] {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -34,6 +35,7 @@ func TestADelayHoldsBackEachMessageAndTheEndInOrder(t *testing.T) {
 }
 
 func TestAnEchoIsTimedWithoutWhatItWaitsForInEitherNode(t *testing.T) {
+	slow.Medium(t)
 	const far, wait = 40 * time.Millisecond, 400 * time.Millisecond
 	d := directory(t)
 	server, client := start(t, "server", d, false), start(t, "client", d, false)

@@ -412,6 +412,7 @@ func TestDiallingAgainGainsAFloodNoRoom(t *testing.T) {
 
 // Left to itself, TCP would go on sending into the partition for a quarter of an hour.
 func TestALinkEndsInAPartitionAndIsDialledAfterIt(t *testing.T) {
+	slow.Medium(t)
 	if !drop.Possible {
 		t.Skip("a partition needs Linux")
 	}
@@ -536,6 +537,7 @@ func TestNoPeerIsReadFasterThanItsRate(t *testing.T) {
 }
 
 func TestEmptyItemsCostMoreThanTheirBytes(t *testing.T) {
+	slow.Medium(t)
 	withThreads(t, 2)
 	d := directory(t)
 	server, client, began := start(t, "server", d, true), start(t, "client", d, false), time.Now()

@@ -64,7 +64,7 @@ type Mesh struct {
 	Socket func(peer string, c syscall.RawConn)
 	// Shortcut, if set before Listen or Send, has the first look at what arrives.
 	Shortcut Shortcut
-	// Stalls, if set before Listen or Send, has Stalled delivered for links between a replica and any other kind of node.
+	// Stalls, if set before Listen or Send, has Stalled and Proxied delivered for links between a replica and any other kind of node.
 	Stalls bool
 	// Now, if set before Listen or Send, is the clock by which messages are stamped as they are read.
 	Now func() protocol.Instant
@@ -87,9 +87,11 @@ type Mesh struct {
 	arriving  sync.Map // Each arrival that the owner has yet to hear of.
 	elders    sync.Map // By address, the attempt that a dial has left to the next.
 	watchdog  watchdog
+	file      file
 	driver
 	versions   versions
 	reception  reception
+	twin       twin
 	unsent     []*peer
 	overtaking []*peer    // Those with something for their second connections.
 	outgoing   wire.Value // The last message since a Flush,
@@ -155,7 +157,7 @@ func (e Event) Weight() int { return e.weight }
 // New returns a mesh whose connections last no longer than ctx.
 func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directory) (*Mesh, error) {
 	own, err := newCredentials(key, directory)
-	m := &Mesh{ctx: ctx, urgent: make(chan Event, 512), events: make(chan Event, 512), peers: map[string]*peer{}}
+	m := &Mesh{ctx: ctx, urgent: make(chan Event, 512), events: make(chan Event, 512), peers: map[string]*peer{}, file: make(file, fileWidth)}
 	m.lookUp = net.DefaultResolver.LookupNetIP
 	m.rate = flow.Limit{PerSecond: peerRate(runtime.GOMAXPROCS(0)), Burst: peerBurst}
 	m.own.Store(own)
@@ -293,6 +295,9 @@ func (m *Mesh) handleChange(p *peer, e Event, deliver func(from string, message 
 		}
 		m.add(p, e.conn)
 	case slices.Contains(p.conns, e.conn):
+		if e.conn.served.Load() {
+			signal(m.twin.lost)
+		}
 		m.drop(p, deliver)
 	}
 }

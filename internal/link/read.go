@@ -66,7 +66,9 @@ func (c *conn) split(b *batch, data []byte) (rest []byte, err error) {
 		data, b.cost = data[headerSize+size:], b.cost+messageCost+items*itemCost
 		switch m := value.(type) {
 		case *protocol.Departure:
-			b.departure = m
+			if b.departure = m; c.tellsStalls && m.Ports != c.ports && !c.proxied {
+				c.proxied, b.messages = true, append(b.messages, message{value: &Proxied{}})
+			}
 			continue
 		case *protocol.Echo:
 			b.echoes = true

@@ -190,6 +190,7 @@ func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave 
 		m.versions.offered(member, host, hello.SupportedProtos)
 		if member != nil {
 			leave()
+			m.file.await(m.ctx, m.role, member.Role)
 			return own.Config, own.await(m.ctx, member.Key.String())
 		}
 		return own.Config, own.await(evicted, host)
@@ -205,6 +206,14 @@ func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave 
 		return
 	}
 	second := socket.ConnectionState().NegotiatedProtocol == secondVersion
+	if second && m.twin.ready != nil && member.Key == own.key.Public() {
+		m.answerTwin(socket)
+		return
+	}
+	if m.twin.aside.Load() {
+		raw.Close()
+		return
+	}
 	if second && (m.role != config.Replica || member.Role != config.Connector && member.Role != config.Client) {
 		raw.Close() // Nobody else has claims to make, and it would be a second turn.
 		return
@@ -234,11 +243,12 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	case <-time.After(pause):
 	case <-c.ctx.Done():
 	}
+	c.mesh.file.await(c.ctx, c.mesh.role, want.Role)
 	version := Version
 	if c.second {
 		version = secondVersion
 	}
-	linked := c.mesh.searchNodes(c.ctx, want, func(ctx context.Context, address string) bool {
+	linked := !c.mesh.twin.aside.Load() && c.mesh.searchNodes(c.ctx, want, func(ctx context.Context, address string) bool {
 		socket, err := c.mesh.call(ctx, want, address, version, c.show)
 		if err != nil {
 			c.mesh.versions.answered(want, err)

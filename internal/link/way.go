@@ -1,6 +1,7 @@
 package link
 
 import (
+	"net"
 	"time"
 
 	"example.com/relay/protocol"
@@ -13,8 +14,19 @@ import (
 var origin = time.Now()
 
 // depart ends a write.
-func depart(batch []byte) []byte {
-	return appendFrame(batch, &protocol.Departure{At: time.Since(origin)})
+func (c *conn) depart(batch []byte) []byte {
+	return appendFrame(batch, &protocol.Departure{At: time.Since(origin), Ports: c.ports})
+}
+
+// Proxied says that the two ends of a link see different ports. A proxy may then be acknowledging data that the peer never gets, so that no cut would give a Stalled.
+type Proxied struct{ protocol.Departure }
+
+func portsOf(c net.Conn, inbound bool) uint64 {
+	dialler, listener := c.LocalAddr().(*net.TCPAddr), c.RemoteAddr().(*net.TCPAddr)
+	if inbound {
+		dialler, listener = listener, dialler
+	}
+	return uint64(dialler.Port)<<16 | uint64(listener.Port)
 }
 
 // A way is how long a connection's latest write took to arrive, plus the offset between the two clocks.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -336,12 +337,14 @@ func (c *creation) trust(name string) *config.Trust {
 func (c *creation) key(name string) protocol.PublicKey { return c.Directory.Member(name).Identity() }
 
 // set changes one setting, given as a line of TOML. It does nothing to a file that lacks the section, or whose node has no horizon.
+// In an archive's URL, {firm} stands for the name of the node's ledger or notary.
 func set(f *config.File, line string) error {
 	if err := toml.NewDecoder(strings.NewReader(line)).DisallowUnknownFields().Decode(new(config.File)); err != nil {
 		return fmt.Errorf("the setting %s: %w", line, err)
 	}
-	if (strings.HasPrefix(line, "horizon") || strings.HasPrefix(line, "beat")) && (f.Ledger != nil || f.Notary != nil) {
-		return toml.Unmarshal([]byte(line), f)
+	keeps := slices.ContainsFunc([]string{"horizon", "beat", "archive", "store."}, func(name string) bool { return strings.HasPrefix(line, name) })
+	if firm, _, _ := strings.Cut(f.Name, "/"); keeps && (f.Ledger != nil || f.Notary != nil) {
+		return toml.Unmarshal([]byte(strings.ReplaceAll(line, "{firm}", firm)), f)
 	}
 	section, _, _ := strings.Cut(line, ".")
 	text, err := toml.Marshal(f)

@@ -101,15 +101,18 @@ func (n *Network) API(ledger string) (url, token string, err error) {
 
 // Client returns a client that acts for all of a ledger's customers.
 func (n *Network) Client(ledger string) (*client.Client, error) {
-	_, _, err := n.API(ledger)
-	if err != nil {
-		return nil, err
-	}
-	settings, err := config.ReadSettings(n.Path(Wallet(ledger), ConfigFile))
+	settings, err := n.walletSettings(ledger)
 	if err != nil {
 		return nil, err
 	}
 	return ProviderOf(settings, n.Directory.Member(Wallet(ledger)).APIs())
+}
+
+func (n *Network) walletSettings(ledger string) (*config.Node, error) {
+	if _, _, err := n.API(ledger); err != nil {
+		return nil, err
+	}
+	return config.ReadSettings(n.Path(Wallet(ledger), ConfigFile))
 }
 
 // ProviderOf returns a client that acts with the token in a wallet's settings, and believes the certificates that the wallet does.
@@ -251,11 +254,7 @@ func (n *Network) Close() {
 // CheckedClient is Client for a folder whose directory someone else may have written.
 // It sends the token only to the URL that the wallet itself would believe.
 func (n *Network) CheckedClient(ledger string) (*client.Client, error) {
-	_, _, err := n.API(ledger)
-	if err != nil {
-		return nil, err
-	}
-	settings, err := config.ReadSettings(n.Path(Wallet(ledger), ConfigFile))
+	settings, err := n.walletSettings(ledger)
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,11 @@ const (
 
 // convertEntries converts a replica's log, and each that it has set aside, since it may yet salvage their ends.
 func convertEntries(_ *config.Node, disk vfs.FS, folder string) error {
+	return eachLog(disk, folder, func(dir string, setAside bool) error { return convertEntriesIn(disk, dir, setAside) })
+}
+
+// eachLog visits the folder of a replica's log, and of each that it has set aside.
+func eachLog(disk vfs.FS, folder string, visit func(dir string, setAside bool) error) error {
 	names, err := disk.List(folder)
 	if err != nil {
 		return err
@@ -39,7 +44,7 @@ func convertEntries(_ *config.Node, disk vfs.FS, folder string) error {
 	slices.Sort(names)
 	for _, name := range names {
 		if name == "replica" || strings.HasPrefix(name, "replica.corrupt") {
-			if err := convertEntriesIn(disk, disk.PathJoin(folder, name), name != "replica"); err != nil {
+			if err := visit(disk.PathJoin(folder, name), name != "replica"); err != nil {
 				return err
 			}
 		}

@@ -26,19 +26,9 @@ const membersFile = "members"
 
 // foldMarkers gives a replica's log, and each that it has set aside, a superblock. The start that follows binds it to its machine.
 func foldMarkers(c *config.Node, disk vfs.FS, folder string) error {
-	names, err := disk.List(folder)
-	if err != nil {
-		return err
-	}
-	slices.Sort(names)
-	for _, name := range names {
-		if name == "replica" || strings.HasPrefix(name, "replica.corrupt") {
-			if err := foldMarkersIn(disk, disk.PathJoin(folder, name), roster.Listed(c.Network, c.Self().Ledger).All); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return eachLog(disk, folder, func(dir string, _ bool) error {
+		return foldMarkersIn(disk, dir, roster.Listed(c.Network, c.Self().Ledger).All)
+	})
 }
 
 func foldMarkersIn(disk vfs.FS, dir string, replicas []string) error {

@@ -27,6 +27,9 @@ type Core interface {
 // Down says that messages to or from a member may have been lost.
 type Down = link.Down
 
+// Stalled is an input to a replica: the sender's machine has not acknowledged something in the usual time. It is no word from that node.
+type Stalled = link.Stalled
+
 // Tick is an input that comes at a steady pace, whatever the wall clock does.
 type Tick struct {
 	// Passed is the time since the last, which is longer if the process was paused or its machine asleep. Zero if that is not known.
@@ -49,6 +52,9 @@ type Effects struct {
 	Jobs   []Job
 	Notify []any            // For the node's own front end, such as a wallet's API.
 	Wake   protocol.Instant // When to run a round even if no input comes. Zero for never.
+	// Lull, unless it is zero, says that until then no input would be acted on any sooner for being read. A node that shares its machine
+	// sleeps through that, up to LongestLull, in place of any pause for strain. So one that has passed asks for no pause at all.
+	Lull protocol.Instant
 
 	Favoured []Favour // For the next round.
 }
@@ -113,6 +119,9 @@ func (o *Outbox) WakeAt(t protocol.Instant) {
 		o.effects.Wake = t
 	}
 }
+
+// LullUntil sets the round's Lull.
+func (o *Outbox) LullUntil(t protocol.Instant) { o.effects.Lull = t }
 
 // Take returns the round's effects, and starts on the next.
 func (o *Outbox) Take() Effects {

@@ -78,8 +78,17 @@ func (d *Detours) Step(now protocol.Instant, from string, input any) {
 	case Strain:
 		d.lag = m.Lag()
 	case link.Stalled:
-		if p := d.path(from); p != nil {
+		p := d.path(from)
+		if d.self != nil && d.self.Role == config.Replica && (p == nil || p.via == "") {
+			d.core.Step(now, from, input)
+		}
+		if p != nil {
 			p.stalled()
+		}
+		return
+	case *link.Proxied:
+		if p := d.path(from); p != nil {
+			p.beWary(forGood)
 		}
 		return
 	case *protocol.Relayed:

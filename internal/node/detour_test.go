@@ -369,7 +369,8 @@ func TestAPathAtEaseLeavesItToTheKernelToSeeACut(t *testing.T) {
 		within        time.Duration
 	}{
 		"the link stalls":   {after: func(w *triangle) { w.nodes["wallet"].Step(w.now, "L/0", link.Stalled{}) }, within: 250 * time.Millisecond},
-		"a proxy hides it":  {within: 2*pingSeldom + minPatience},
+		"nothing shows it":  {within: 2*pingSeldom + minPatience},
+		"a proxy hides it":  {before: func(w *triangle) { w.nodes["wallet"].Step(w.now, "L/0", new(link.Proxied)) }, within: pingEvery + 2*minPatience},
 		"money is at stake": {before: func(w *triangle) { w.nodes["wallet"].out.Send("L/0", stake) }, within: pingEvery + 2*minPatience},
 	} {
 		w := newTriangle(t)

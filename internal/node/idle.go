@@ -16,18 +16,28 @@ const (
 	// A reading costs about a round, so it waits for both of these.
 	idleEvery = 200 * time.Millisecond
 	idleWork  = 10 * time.Millisecond
+	// A machine has no Leisure if it was idle for leastIdle, and all from ampleIdle. A reading over longer than idleStale hides a load that has just begun.
+	leastIdle = 0.15
+	ampleIdle = 0.3
+	idleStale = 2 * time.Second
 )
 
+// Leisure is an input that comes when it changes. It is 1 while the machine has CPU to spare, and 0 when it has none, or that is not known.
+// Strain cannot tell: a virtual machine wakes late with half of its cores idle.
+type Leisure float64
+
 // coreTimes are sums over the cores that the process may use, in any unit. They are zero if the system does not tell them.
-type coreTimes struct{ idle, all int64 }
+type coreTimes struct{ idle, stolen, all int64 }
 
 // An excuse is how much of a process's lateness is not for want of CPU.
 type excuse struct {
-	read    func() coreTimes
-	excused time.Duration
-	last    coreTimes
-	readAt  time.Time
-	worked  time.Duration // Since then.
+	read     func() coreTimes
+	excused  time.Duration
+	leisure  Leisure
+	crowding Crowding
+	last     coreTimes
+	readAt   time.Time
+	worked   time.Duration // Since then.
 }
 
 // review takes note of a round.
@@ -35,11 +45,15 @@ func (e *excuse) review(now time.Time, took time.Duration) {
 	if e.worked += took; e.worked < idleWork || now.Sub(e.readAt) < idleEvery {
 		return
 	}
-	was := e.last
-	e.last, e.readAt, e.worked, e.excused = e.read(), now, 0, 0
+	was, period := e.last, now.Sub(e.readAt)
+	e.last, e.readAt, e.worked, e.excused, e.leisure = e.read(), now, 0, 0, 0
 	if all := e.last.all - was.all; all > 0 && was.all > 0 {
+		e.crowding = e.crowding.after(period, coreTimes{e.last.idle - was.idle, e.last.stolen - was.stolen, all})
 		idle := float64(e.last.idle-was.idle) / float64(all)
 		e.excused = time.Duration(float64(mostExcused) * min(max((idle-fullIdle)/(spareIdle-fullIdle), 0), 1))
+		if period < idleStale {
+			e.leisure = Leisure(min(max((idle-leastIdle)/(ampleIdle-leastIdle), 0), 1))
+		}
 	}
 }
 
@@ -63,6 +77,8 @@ func sumCores(stat []byte, ours func(core int) bool) (sum coreTimes) {
 			}
 			if column == idle {
 				sum.idle += n
+			} else if column == stolen {
+				sum.stolen += n
 			}
 		}
 	}

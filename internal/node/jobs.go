@@ -16,12 +16,14 @@ type jobs struct {
 	running sync.WaitGroup
 	next    chan Job
 	idle    atomic.Int32
+	busy    atomic.Int32
 	failure atomic.Pointer[error] // The first.
 }
 
 func newJobs(s *Shell) *jobs { return &jobs{shell: s, next: make(chan Job)} }
 
 func (j *jobs) start(ctx context.Context, job Job) {
+	j.busy.Add(1)
 	select {
 	case j.next <- job:
 	default:
@@ -32,7 +34,8 @@ func (j *jobs) start(ctx context.Context, job Job) {
 func (j *jobs) work(ctx context.Context, job Job) {
 	for job != nil {
 		rouseMonitor()
-		if result, err := job(); err != nil {
+		result, err := job()
+		if j.busy.Add(-1); err != nil {
 			j.fail(err)
 		} else if result != nil {
 			_ = j.shell.Post(ctx, result) // It fails only when the node is stopping.

@@ -156,7 +156,7 @@ func (l *loop) round(ctx context.Context, began time.Time) time.Time {
 	l.waits.Ended(ended.Sub(started))
 	l.setAlarm(ended, effects.Wake)
 	l.review(began, ended, behind)
-	if l.pacer.rest(ended, ended.Sub(began)) {
+	if l.pacer.rest(ended, ended.Sub(began), l.lull(ended, effects.Lull)) {
 		return time.Now()
 	}
 	if due(l.wakeAt, ended) {
@@ -247,6 +247,21 @@ func (l *loop) setAlarm(now time.Time, wake protocol.Instant) {
 	if l.Gauge != nil && l.TickEvery == 0 && !due(l.wakeAt, l.gaugeAt) {
 		l.wakeAt = l.gaugeAt
 	}
+}
+
+// lull is when a core's Lull ends, or zero if it has none. A sleep would stop the jobs too, which have the same thread.
+func (l *loop) lull(now time.Time, until protocol.Instant) time.Time {
+	if until == 0 {
+		return time.Time{}
+	}
+	end := now.Add(min(until.Sub(l.world.Now()), LongestLull))
+	switch {
+	case end.After(now) && l.jobs.busy.Load() > 0:
+		return time.Time{}
+	case due(l.wakeAt, end):
+		return l.wakeAt
+	}
+	return end
 }
 
 // review gives a node that is busy more threads, if it can.

@@ -39,7 +39,7 @@ func (s *Shell) Inspect(ctx context.Context, f func(now protocol.Instant, core C
 }
 
 // Reload offers the core a new configuration. Unless the core refuses it, the
-// links follow its directory from the same turn on.
+// links follow its directory from the same turn on. It returns once Notify has had that round's news.
 func (s *Shell) Reload(ctx context.Context, c *config.Node) error {
 	var refusal error
 	c = c.Like(s.config)
@@ -52,6 +52,8 @@ func (s *Shell) Reload(ctx context.Context, c *config.Node) error {
 	if err != nil {
 		return err
 	}
+	// This waits for the next round, or for the shell's end, which the reload itself may have brought about.
+	_ = s.visit(ctx, func(protocol.Instant, *operated) {})
 	if refusal == nil && s.Reloaded != nil {
 		return s.Reloaded(c)
 	}

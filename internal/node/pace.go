@@ -19,6 +19,9 @@ func (s Strain) Lag() time.Duration {
 	return min(lagPerWait*max(time.Duration(s)-maxPeriod/periodPerWait, 0), MaxLag)
 }
 
+// LongestLull is the most that a node sleeps through a Lull.
+const LongestLull = 25 * time.Millisecond
+
 // MaxLag is the most that Lag returns.
 const MaxLag = 4 * time.Second
 
@@ -55,6 +58,7 @@ type pacer struct {
 	late              time.Duration // On average.
 	excuse            excuse
 	strain            Strain
+	leisure           Leisure   // As last reported.
 	paid              time.Time // The rounds so far are paid for, at one a period, by then.
 	sampled, reported time.Time
 	worked            time.Duration // Since the last sample.
@@ -66,12 +70,11 @@ func newPacer() *pacer {
 	return &pacer{shared: ration > 0, paced: ration == 1, excuse: excuse{read: coreReader()}}
 }
 
-// rest ends a round that has taken some time, and reports whether it slept.
-func (p *pacer) rest(now time.Time, took time.Duration) bool {
-	if !p.shared {
+// rest ends a round that has taken some time, and reports whether it slept. If the core has a lull, that is when it ends.
+func (p *pacer) rest(now time.Time, took time.Duration, lull time.Time) bool {
+	if p.excuse.review(now, took); !p.shared {
 		return false
 	}
-	p.excuse.review(now, took)
 	period := time.Duration(0)
 	if p.paced {
 		period = p.strain.Period()
@@ -79,8 +82,12 @@ func (p *pacer) rest(now time.Time, took time.Duration) bool {
 	if p.paid.Before(now) {
 		p.paid = now
 	}
-	p.paid = p.paid.Add(period)
-	d := p.paid.Sub(now) - burst*period
+	d := p.paid.Sub(now) - (burst-1)*period
+	if p.paced && !lull.IsZero() {
+		d, period = lull.Sub(now), LongestLull
+	} else {
+		p.paid = p.paid.Add(period)
+	}
 	if p.worked += took; d <= 0 && !p.wantsSample(now) {
 		return false
 	}
@@ -101,10 +108,15 @@ func (p *pacer) wantsSample(now time.Time) bool {
 	return age >= calmSampleEvery || age >= sampleEvery && (p.worked >= sampleWork || p.strain >= calm)
 }
 
-// report gives the core its Strain, if that is due.
+// report gives the core its Strain and Leisure, if they are due.
 func (p *pacer) report(step func(string, any)) {
 	if p.shared && p.sampled.Sub(p.reported) >= strainEvery {
 		p.reported = p.sampled
 		step("", p.strain)
+		step("", p.excuse.crowding)
+	}
+	if p.leisure != p.excuse.leisure {
+		p.leisure = p.excuse.leisure
+		step("", p.leisure)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,6 +94,28 @@ type script struct {
 
 func (s script) Step(_ protocol.Instant, _ string, input any) { s.step(input) }
 func (s script) Ready(protocol.Instant) Effects               { return s.ready() }
+
+// A wallet's HTTP server learns of a new directory by Notify, and the operator's next call must find it there.
+func TestAReloadIsNotAnsweredBeforeItsNewsHasBeenPassedOn(t *testing.T) {
+	c := &config.Node{Key: protocol.KeyFromSeed([32]byte{}), Network: &config.Directory{}}
+	var out Outbox
+	var told atomic.Bool
+	shell, answered := NewShell(c, Real()), make(chan struct{})
+	shell.Notify = func([]any) {
+		select {
+		case <-answered:
+		case <-time.After(50 * time.Millisecond):
+			told.Store(true)
+		}
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = shell.Run(t.Context(), script{out.Notify, out.Take}) })
+	err := shell.Reload(t.Context(), c)
+	if close(answered); err != nil || !told.Load() {
+		t.Errorf("the reload was answered first: %v", err)
+	}
+}
 
 // A receiver's signature goes lazily to most notaries, and on a starved machine the next round can be too late.
 func TestALazyMessageFromALongRoundDoesNotWaitForTheNext(t *testing.T) {

@@ -39,6 +39,7 @@ func (m *model) tell(message wire.Value, members ...string) {
 }
 
 func TestInABacklogMembersSpeakFirstOfDifferentPayments(t *testing.T) {
+	slow.Medium(t)
 	const payments = 6000
 	s := newStory(t, 4)
 	s.heard = func(_ string, m wire.Value) {
@@ -55,6 +56,7 @@ func TestInABacklogMembersSpeakFirstOfDifferentPayments(t *testing.T) {
 }
 
 func TestANotarySaysThatItIsBehindUntilItHasCaughtUp(t *testing.T) {
+	slow.Medium(t)
 	m := newModel(t, 4)
 	behindAfter := func(d time.Duration) bool {
 		m.run(d)
@@ -97,6 +99,7 @@ func TestALateSealSparesTheLogWhatStillWaitsForIt(t *testing.T) {
 }
 
 func TestPromptPaymentsDoNotPassALapseForEver(t *testing.T) {
+	slow.Medium(t)
 	m := newModel(t, 4)
 	m.backlog(8000)
 	lapses := map[string]bool{}
@@ -261,6 +264,7 @@ func TestAVerdictOutwaitsSlowEndorsements(t *testing.T) {
 }
 
 func TestSealsAreLoggedOnceAndTogether(t *testing.T) {
+	slow.Medium(t)
 	for name, c := range map[string]struct {
 		size, authors, entries int
 		fault                  func(*model)

@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary/closings/closing"
 	"example.com/relay/internal/storage/files"
+	"example.com/relay/internal/storage/objects"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -28,7 +29,7 @@ const (
 )
 
 func shelfOf(c *config.Node, disk vfs.FS) closing.Shelf {
-	return closing.Shelf{Disk: disk, Hand: disk.PathJoin(c.Resolve(c.Data), closing.Dir), Archive: c.ArchiveFolder(), Mounted: c.Archive != ""}
+	return closing.Shelf{Disk: disk, Hand: disk.PathJoin(c.Resolve(c.Data), closing.Dir), Archive: c.ArchiveFolder(), Mounted: c.NamesArchiveFolder()}
 }
 
 // Check says why a notary could not list its closings, without which it does not start.
@@ -39,6 +40,11 @@ func Check(c *config.Node, disk vfs.FS) error {
 	return nil
 }
 
+// MoveArchive takes the closings in a folder to a notary's store, and counts them.
+func MoveArchive(c *config.Node, disk vfs.FS, folder string, store objects.Store) (int, error) {
+	return shelfOf(c, disk).WithStore(store).MoveFrom(folder, c.StoreSettings().OnlyCopy)
+}
+
 func shelfOfBackup(disk vfs.FS, folder string) closing.Shelf {
 	kept := disk.PathJoin(folder, backupDir)
 	return closing.Shelf{Disk: disk, Hand: kept, Archive: kept}
@@ -46,7 +52,8 @@ func shelfOfBackup(disk vfs.FS, folder string) closing.Shelf {
 
 // Backup claims a folder that is new, empty or this notary's backup. Each call of pass then brings it up to date,
 // and checks so many bytes of the closings that it had already, or with zero all of them.
-func Backup(c *config.Node, disk vfs.FS, folder string, reread int) (pass func() (closing.Mirrored, error), err error) {
+// The store is that of its archive, or nil.
+func Backup(c *config.Node, disk vfs.FS, store objects.Store, folder string, reread int) (pass func() (closing.Mirrored, error), err error) {
 	data := c.Resolve(c.Data)
 	if _, err := disk.Stat(disk.PathJoin(data, storeDir)); err != nil {
 		return nil, fmt.Errorf("%s has no notary to back up: %w", data, err)
@@ -60,8 +67,12 @@ func Backup(c *config.Node, disk vfs.FS, folder string, reread int) (pass func()
 	} else {
 		err = ownBackup(c, disk, folder)
 	}
-	mirror := &closing.Mirror{From: shelfOf(c, disk), To: shelfOfBackup(disk, folder), Reread: reread}
+	mirror := &closing.Mirror{To: shelfOfBackup(disk, folder), Reread: reread}
 	return func() (closing.Mirrored, error) {
+		if mount, ok := disk.(*objects.Mount); ok {
+			mount.Forget()
+		}
+		mirror.From = shelfOf(c, disk).WithStore(store)
 		seats := copySeats(disk, data, folder)
 		r, err := mirror.Pass()
 		if err == nil {
@@ -116,8 +127,8 @@ func isSeatFile(name string) bool {
 }
 
 // Restore gives a notary that has no store what a backup holds, and counts the closings that it lacked. It can be run again if it is cut short.
-func Restore(c *config.Node, disk vfs.FS, folder string) (closings int, err error) {
-	data, shelf := c.Resolve(c.Data), shelfOf(c, disk)
+func Restore(c *config.Node, disk vfs.FS, store objects.Store, folder string) (closings int, err error) {
+	data, shelf := c.Resolve(c.Data), shelfOf(c, disk).WithStore(store)
 	if err := ownBackup(c, disk, folder); err != nil {
 		return 0, err
 	}

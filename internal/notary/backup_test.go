@@ -7,6 +7,7 @@ import (
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/closings/closing"
 	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -19,18 +20,18 @@ func (a *aging) backUp(i int) (copied int) {
 
 func (a *aging) backupPass(i, reread int) func() (closing.Mirrored, error) {
 	a.check(a.folders[i].MkdirAll("/data/store", 0o700))
-	pass, err := notary.Backup(a.settings(i), a.disk(i), "/backup", reread)
+	pass, err := notary.Backup(a.settings(i), a.disk(i), nil, "/backup", reread)
 	a.check(err)
 	return pass
 }
 
 func (a *aging) restore(i int) {
-	if _, err := notary.Restore(a.settings(i), a.folders[i], "/backup"); err == nil {
+	if _, err := notary.Restore(a.settings(i), a.folders[i], nil, "/backup"); err == nil {
 		a.t.Error("a notary with a store was restored")
 	}
 	a.check(a.folders[i].RemoveAll("/data"))
 	a.newArchive(i)
-	_, err := notary.Restore(a.settings(i), a.folders[i], "/backup")
+	_, err := notary.Restore(a.settings(i), a.folders[i], nil, "/backup")
 	a.check(err)
 	a.start(i, memstore.New())
 }
@@ -90,6 +91,7 @@ func TestABackupMendsWhatItsDiskHasLostOrDamaged(t *testing.T) {
 }
 
 func TestABackupThatMayLackClosingsFails(t *testing.T) {
+	slow.Medium(t)
 	for name, harm := range map[string]func(*aging){
 		"not mounted":      func(a *aging) { a.check(a.folders[0].RemoveAll("/archive")) },
 		"a failed listing": func(a *aging) { a.unlistable[0] = "/archive/" },

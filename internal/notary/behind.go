@@ -61,6 +61,8 @@ func (n *Notary) weighBacklog() {
 const (
 	// loadedRate is the answers a second that take about a third of its core's thread. On a slow machine it is behind before that.
 	loadedRate = 6000
+	// That must last, since any sudden load puts it behind, and more committees would then only make more work.
+	longBehind = 30 * time.Second
 	// It goes on saying so until its rate has stayed under one part in relief of that for loadedFor, or the spreading would undo itself.
 	relief    = 8
 	loadedFor = time.Minute
@@ -70,6 +72,7 @@ type load struct {
 	peak    float64 // The rate at which it became loaded. Zero if it is not.
 	until   protocol.Instant
 	weighed protocol.Instant
+	current protocol.Instant // When it was last not behind.
 }
 
 // weighLoad reports whether the notary's word on that has changed.
@@ -79,7 +82,10 @@ func (n *Notary) weighLoad() bool {
 	for _, s := range n.seats {
 		rate += s.answers.perSecond
 	}
-	if !was && (rate > loadedRate || rate > busyRate && n.behindUntil != 0) {
+	if n.behindUntil == 0 {
+		l.current = n.clock
+	}
+	if !was && (rate > loadedRate && n.behindUntil == 0 || rate > busyRate && n.clock.Sub(l.current) > longBehind) {
 		l.peak = rate
 	}
 	if rate > l.peak/relief {

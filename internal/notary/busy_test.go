@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -71,6 +72,7 @@ func (r *rush) wantAllPaid(within time.Duration) {
 }
 
 func TestABusyCommitteeWithADeadMemberLogsEachAnswerOnce(t *testing.T) {
+	slow.Medium(t)
 	for _, members := range []int{4, 7} {
 		for _, fast := range []bool{false, true} {
 			t.Run(fmt.Sprint(members, fast), func(t *testing.T) {
@@ -97,6 +99,7 @@ func TestABusyCommitteeDoesWithoutACarrierThatLogsNothing(t *testing.T) {
 
 // Every carried vote is then of a past epoch, and every observation in a bundle.
 func TestABusyCommitteeLosesNoAnswerInAPowerCut(t *testing.T) {
+	slow.Medium(t)
 	r := newRush(t, 4)
 	r.pay(40, false)
 	r.stalled = true
@@ -122,6 +125,7 @@ func TestABusyCommitteeLosesNoAnswerInAPowerCut(t *testing.T) {
 }
 
 func TestANotarySaysThatItIsLoadedUntilItHasLongBeenRelieved(t *testing.T) {
+	slow.Medium(t)
 	r := newRush(t, 1)
 	var batch []*protocol.Submit
 	for range 200 {

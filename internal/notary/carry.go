@@ -35,6 +35,8 @@ type carrying struct {
 	backed   []*candidate // Those of them that have their backing.
 	logged   protocol.Instant
 
+	gathering []*candidate // The gathered ones that it has voted for, until they are decided.
+
 	sealed []sealed
 	turn   protocol.Instant // Its next, by the wall clock. Zero while nothing is sealed.
 }
@@ -65,8 +67,10 @@ func (s *seat) needed(c *candidate) bool {
 // carrySealed keeps a batch until this member's turn.
 func (s *seat) carrySealed(c *candidate) {
 	b := sealed{candidate: c, at: s.clock}
-	if c.Carried {
-		s.noteOffer(&b, s.me)
+	for member := range s.names {
+		if c.Offerers&(1<<member) != 0 || c.Carried && member == s.me {
+			s.noteOffer(&b, member)
+		}
 	}
 	s.sealed = append(s.sealed, b)
 }
@@ -79,7 +83,7 @@ func (s *seat) noteOffer(b *sealed, member int) {
 
 // offered takes note of an entry that is in line for a block.
 func (s *seat) offered(member int, e *tally.Entry) {
-	if len(e.Carried.Batches) == 0 || len(s.sealed) == 0 {
+	if len(e.Carried.Batches) == 0 || len(s.sealed)+len(s.gathering) == 0 {
 		return
 	}
 	carried := make(map[protocol.Signature]bool, len(e.Carried.Batches))
@@ -89,6 +93,11 @@ func (s *seat) offered(member int, e *tally.Entry) {
 	for i := range s.sealed {
 		if carried[s.sealed[i].Of.Answers.Signature] {
 			s.noteOffer(&s.sealed[i], member)
+		}
+	}
+	for _, c := range s.gathering {
+		if carried[c.Of.Answers.Signature] {
+			c.Offerers |= 1 << member
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"example.com/relay/internal/storage/files"
 	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -216,6 +217,7 @@ func (a *aging) closings(i int, dir string) (paths []string) {
 }
 
 func TestAnyOneMemberAnswersFromItsArchiveWhenThePagesAreGone(t *testing.T) {
+	slow.Medium(t)
 	for _, members := range []int{1, 4} {
 		a := newAging(t, members)
 		first := a.sample(300) // With the next, that is more than one block.
@@ -334,6 +336,7 @@ func TestNoMemberVotesOnADeadlineOfWhichItHasSaidClose(t *testing.T) {
 }
 
 func TestMembersThatReturnAfterTheHorizonCatchUpAndCopyTheClosings(t *testing.T) {
+	slow.Medium(t)
 	a := newAging(t, 4)
 	var samples []sample
 	for i := range 4 {
@@ -422,6 +425,7 @@ func TestFullDisksLoseNothing(t *testing.T) {
 
 // Every member loses power at once, just before the n-th write that the last makes to its folder, until it has retired.
 func TestThePowerIsCutAtEachStepOfClosingArchivingAndRetiring(t *testing.T) {
+	slow.Medium(t)
 	for _, members := range []int{1, 4} {
 		for step, cut := 0, true; cut; step += members { // Four members take longer, and do the same.
 			a, writes := newAging(t, members), 0

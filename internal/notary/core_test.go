@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/lab/testkit/firms"
 	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -124,6 +125,7 @@ func TestNobodyCanTakeEverySeat(t *testing.T) {
 }
 
 func TestManyDeadlinesAreDecidedButAFloodIsCutOff(t *testing.T) {
+	slow.Medium(t)
 	m := newModel(t, 1)
 	decided := 0
 	m.heard = func(_ string, message wire.Value) { decided += len(message.(*protocol.Verdicts).Leaves) }

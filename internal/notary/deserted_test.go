@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/node/maystop"
 	"example.com/relay/internal/notary"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func TestANotaryThatLosesItsDiskAfterAWindingUpCopiesTheClosingsAndIsReadyOnItsOperatorsWord(t *testing.T) {
@@ -40,19 +42,43 @@ func TestANotaryThatLosesItsDiskAfterAWindingUpCopiesTheClosingsAndIsReadyOnItsO
 	}
 }
 
-func TestAStoreThatIsLostAfterAWindingUpIsMadeGood(t *testing.T) {
-	bugs.Open(t, 2314, bugs.Always)
-	a, _ := newArchived(t)
-	for _, m := range a.members {
-		a.check(m.core.WindUp(a.committee.ID()))
+func TestAStoreThatIsLostAfterAWindingUpMattersOnlyUntilEveryLedgerHasDone(t *testing.T) {
+	m := newModel(t, 4)
+	for _, member := range m.members {
+		if err := member.core.WindUp(m.committee.ID()); err != nil {
+			t.Fatal(err)
+		}
 	}
-	a.run(time.Second)
-	a.wipe(0)
-	a.run(15 * time.Second)
-	a.members[1].core.AskPeers(protocol.Hash{1})
-	a.run(time.Second)
-	if unready, needed := a.members[0].core.Unready(), a.members[1].core.MayStop(); unready != nil || needed != nil {
-		t.Errorf("n0 says %v, and n1 says %v", unready, needed)
+	m.run(time.Second)
+	m.start(0, memstore.New())
+	m.run(15 * time.Second)
+	polls := byte(0)
+	expect := func(answer *maystop.Answer, refusal string) {
+		t.Helper()
+		m.heard = func(from string, message wire.Value) {
+			if q, ok := message.(*maystop.Question); ok && answer != nil {
+				answer.Question = *q
+				m.send("ledger", from, answer)
+			}
+		}
+		polls++
+		m.members[1].core.AskPeers(protocol.Hash{polls})
+		m.run(time.Second)
+		if err := m.members[1].core.MayStop(); (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
+			t.Errorf("after %+v it says %v", answer, err)
+		}
+	}
+	during := m.now
+	expect(&maystop.Answer{CaughtUp: true, Time: protocol.Never}, "ledgers take escrows under it until")
+	m.now = m.now.Add(3 * time.Hour)
+	m.run(time.Second)
+	expect(nil, "(L)")
+	expect(&maystop.Answer{Time: m.now}, "(L)")
+	expect(&maystop.Answer{CaughtUp: true, Time: during}, "(L)")
+	expect(&maystop.Answer{CaughtUp: true, Time: m.now}, "")
+	expect(nil, "(L)")
+	if m.members[0].core.Unready() == nil {
+		t.Error("the member that has lost its store is ready without its operator's word")
 	}
 }
 
@@ -91,6 +117,7 @@ func TestOldDisksInTurnDoNotReviveAWoundUpCommittee(t *testing.T) {
 
 // Only one member still says that it has wound the committee up, which is too few to be believed.
 func TestWipedMembersDoNotCatchUpFromAFrozenMembersLog(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	c := newCluster(t, 4)
 	var seats [4]atomic.Pointer[notary.SeatStatus]
@@ -175,6 +202,7 @@ func TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent(t *testing.
 
 // The silent member's yes would execute the payment, and it comes back just as the others give up on it.
 func TestASilentMemberThatReturnsAtAnyMomentLeavesNothingLocked(t *testing.T) {
+	slow.Medium(t)
 	for away := 9 * time.Second; away < 15*time.Second; away += 400 * time.Millisecond {
 		f := newForest(t, 4, nobody)
 		f.stall()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary/committee/observe"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -25,6 +26,7 @@ func (c *cast) withFalseConsents(payments int, deadline protocol.Instant) (respo
 }
 
 func TestALedgersWordDoesNotPayForItsWalletsForgeries(t *testing.T) {
+	slow.Medium(t)
 	s := newStory(t, 4)
 	s.tell(&protocol.Arrivals{Payments: 1 << 20, Held: 1 << 20}, s.names...)
 	before := protocol.SignaturesChecked()

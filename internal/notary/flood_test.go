@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/committee/batch"
 	"example.com/relay/internal/notary/committee/tally"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -85,6 +86,7 @@ func (m *model) passedOn() *int {
 }
 
 func TestMadeUpPaymentsReachTheLogSlowly(t *testing.T) {
+	slow.Medium(t)
 	const madeUp = 2000
 	for _, name := range []string{"entries", "submits"} {
 		t.Run(name, func(t *testing.T) {
@@ -134,6 +136,7 @@ func TestARealPaymentDoesNotWaitAmongMadeUpOnes(t *testing.T) {
 
 // Wallets hold payments back when a committee says that it is behind.
 func TestRumoursAreNoBacklog(t *testing.T) {
+	slow.Medium(t)
 	m := newModel(t, 4)
 	m.kill(0)
 	m.stalled = true
@@ -154,6 +157,7 @@ func TestRumoursAreNoBacklog(t *testing.T) {
 }
 
 func TestSealsAreNoCheapPadding(t *testing.T) {
+	slow.Medium(t)
 	m := newModel(t, 4)
 	m.stalled = true
 	for range 100 {
@@ -226,6 +230,7 @@ func BenchmarkFlood(b *testing.B) {
 }
 
 func TestAMemberShortOfRoomStillHelpsTheOthers(t *testing.T) {
+	slow.Medium(t)
 	m := newModel(t, 4)
 	for range 12 {
 		open := make([]tally.Observation, 1<<11) // So far from their deadlines that nobody else takes them up.

@@ -118,6 +118,7 @@ func votersBesideCrooks(t *testing.T, crooks, payments int) map[string]bool {
 }
 
 func TestWalletsThatTellOneMemberDoNotKeepItsVoteFromOthers(t *testing.T) {
+	slow.Medium(t)
 	for _, crooks := range []int{1, 12} {
 		if voters := votersBesideCrooks(t, crooks, 50); len(voters) != 4 {
 			t.Errorf("%d crooks: only %v voted for the honest batch", crooks, voters)
@@ -127,6 +128,7 @@ func TestWalletsThatTellOneMemberDoNotKeepItsVoteFromOthers(t *testing.T) {
 
 // A full batch is more than a wallet's own part, so it needs what the others must leave of the shared room.
 func TestAFewWalletsDoNotKeepAMembersVoteFromAFullBatch(t *testing.T) {
+	slow.Medium(t)
 	for _, crooks := range []int{2, 4} {
 		if voters := votersBesideCrooks(t, crooks, protocol.MaxAnswers); len(voters) != 4 {
 			t.Errorf("%d crooks: only %v voted for the honest batch", crooks, voters)

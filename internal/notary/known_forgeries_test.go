@@ -11,6 +11,7 @@ import (
 )
 
 func TestAQuestionDoesNotPayForAWalletsForgeries(t *testing.T) {
+	slow.Medium(t)
 	s := newStory(t, 4)
 	responses, ask := s.withFalseConsents(500, s.now.Add(-time.Second)), new(protocol.Ask)
 	for _, r := range responses {

@@ -10,6 +10,7 @@
 //	charter             keeping its committee open for payments
 //	observe             routing between the observer and the publisher
 //	vote                the usual way to a seal, ahead of the log
+//	gather              the way through the log, while a gathered batch lacks a vote
 //	limits              how fast each sender may make work
 //	closing, retire     forgetting its past, and in the end giving up the seat
 //	rollcall            finding the seats that its disk has forgotten
@@ -175,6 +176,9 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	case *Founding:
 		n.founding(from, m)
 	case *protocol.WatchVerdicts:
+		if n.network.Is(from, config.Replica) { // It links only with its own release.
+			n.disk.Upgrade()
+		}
 		n.ledgers.Watch(from, m.Term)
 		if beat := n.rounds.Beat(); beat.Every > 0 {
 			n.out.Send(from, &beat)

@@ -48,7 +48,7 @@ func (s *seat) submit(from string, m *protocol.Submit) {
 	if s.credit.Granted(from) {
 		s.answers.since += len(m.Lines)
 	}
-	fast := (m.Fast || s.busy()) && 0 <= m.Carrier && m.Carrier < len(s.names) && (len(m.Lines) == protocol.MaxAnswers || s.fast.Admit(s.clock, from))
+	fast := (m.Fast || m.Gather || s.busy()) && 0 <= m.Carrier && m.Carrier < len(s.names) && (len(m.Lines) == protocol.MaxAnswers || s.fast.Admit(s.clock, from))
 	s.observer.Submit(s.time(), from, m, fast)
 	s.route()
 }

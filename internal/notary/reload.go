@@ -10,7 +10,7 @@ func (n *Notary) configure(c *config.Node) {
 	n.config, n.network, n.draining, n.maxSeats, n.founders = c, c.Network, false, defaultSeats, nil
 	n.ledgers.Network, n.credit.Network = c.Network, c.Network
 	if n.keeper != nil {
-		n.keeper.Configure(c.ArchiveFolder(), c.Archive != "", c.KeepsFor(), c.Notary.MovedUntil())
+		n.keeper.Configure(c.ArchiveFolder(), c.NamesArchiveFolder(), c.KeepsFor(), c.Notary.MovedUntil())
 	}
 	for _, charter := range n.retired.charters {
 		n.followSeatless(charter)

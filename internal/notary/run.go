@@ -19,6 +19,7 @@ import (
 	"example.com/relay/internal/notary/committee/comet"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/storage/files"
+	"example.com/relay/internal/storage/objects"
 	"example.com/relay/internal/storage/space"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -72,6 +73,10 @@ func alonePath(c *config.Node, w node.World) string {
 func run(parent context.Context, c *config.Node, w node.World, dir string) error {
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
+	archive, err := objects.OpenArchive(ctx, c, w.Disk)
+	if err != nil {
+		return err
+	}
 	disk, err := store.Open(w.Disk, dir, stop)
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", dir, err)
@@ -79,7 +84,7 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 	defer disk.Close()
 
 	logs := &logs{shell: node.NewShell(c, w), disk: disk, ctx: ctx, failed: stop}
-	logs.markAlone = sync.OnceValue(func() error { return files.Touch(w.Disk, alonePath(c, w)) })
+	logs.markAlone = sync.OnceValue(func() error { disk.SoleCopy(); return files.Touch(w.Disk, alonePath(c, w)) })
 	logs.shell.Shortcut, logs.shell.Bottleneck = logs.receive, true
 	logs.shell.Timed = func(m wire.Value) bool { _, submit := m.(*protocol.Submit); return submit }
 	var nonce protocol.Hash
@@ -89,6 +94,7 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 	if err != nil {
 		stop(err)
 	}
+	core.keeper.UseStore(archive, c.StoreSettings().OnlyCopy)
 	core.readSpace(space.Read(w.Disk, dir)) // Before it can be asked for a seat.
 	defer space.Watch(ctx, logs.shell, w.Disk, dir)()
 	err = logs.shell.Run(ctx, core)

@@ -22,6 +22,7 @@ import (
 )
 
 func TestCommitteesOfEachSizeGiveCertificates(t *testing.T) {
+	slow.Medium(t)
 	for _, members := range []int{1, 4, 7} {
 		t.Run(fmt.Sprint(members), func(t *testing.T) {
 			c := newCluster(t, members)
@@ -36,6 +37,7 @@ func TestCommitteesOfEachSizeGiveCertificates(t *testing.T) {
 }
 
 func TestVerdictsOutliveAKillAWipedDiskAndAPowerCut(t *testing.T) {
+	slow.Medium(t)
 	c := newCluster(t, 4)
 	c.start(c.everyone()...)
 	c.found()
@@ -114,6 +116,7 @@ func (s spy) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAFailedSyncStopsTheNode(t *testing.T) {
+	slow.Medium(t)
 	c := newCluster(t, 4)
 	var broken, failed atomic.Bool
 	c.disks[1] = errorfs.Wrap(c.disks[1], errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -140,6 +143,7 @@ func TestAFailedSyncStopsTheNode(t *testing.T) {
 }
 
 func TestASyncThatFailsAsTheNodeStopsIsReported(t *testing.T) {
+	slow.Medium(t)
 	c := newCluster(t, 4)
 	var broken, syncing atomic.Bool
 	c.disks[1] = errorfs.Wrap(c.disks[1], errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -219,6 +223,7 @@ func TestAMemberWithAFileMissingStartsAfresh(t *testing.T) {
 }
 
 func TestAMemberVotesWhileItsCoreIsBusy(t *testing.T) {
+	slow.Medium(t)
 	c := newCluster(t, 4)
 	var shells [4]atomic.Pointer[node.Shell]
 	c.world = func(member int, w *node.World) { w.Attach = shells[member].Store }

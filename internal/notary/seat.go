@@ -93,7 +93,7 @@ func openSeat(h *host, charter protocol.Charter) *seat {
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses, Missing: s.missing}
 	s.desk = deliver.New(member, s.archive, &h.ledgers, &h.limits.loads, &h.out)
 	s.fast = fastpath.New[*observe.Batch](s.committee, s.me, s.key, &s.verified)
-	s.relay = deliver.NewRelay(s.committee, s.me, &h.ledgers, &h.out)
+	s.relay = deliver.NewRelay(s.desk)
 	s.muster, s.opened = quorumread.New(s.committee), h.clock
 	s.unfilled = h.disk.Get(store.Unfilled.Key(id)) != nil
 	s.observer = observe.New(observe.Member{
@@ -224,6 +224,7 @@ func (s *seat) ready(chores bool) {
 		s.signCharter(chores)
 		s.publish(chores)
 		s.logUnsealed()
+		s.carryGathered()
 		s.logSealed()
 	} else if !s.fork.halted {
 		s.askToJoin(chores)

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/notary/closings"
 	"example.com/relay/internal/storage/files"
 	"example.com/relay/lab/testkit/firms"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -47,6 +48,7 @@ func (a *aging) untilReady(i int, within time.Duration) {
 }
 
 func TestDisksThatAreLostInTurnLoseNoClosing(t *testing.T) {
+	slow.Medium(t)
 	for name, lose := range map[string]func(*aging, int){
 		"both disks":   (*aging).wipe,
 		"the archive":  func(a *aging, i int) { a.newArchive(i); a.restart(i) },
@@ -73,6 +75,7 @@ func TestDisksThatAreLostInTurnLoseNoClosing(t *testing.T) {
 }
 
 func TestAMemberNeitherVotesNorIsReadyUntilItHasItsClosings(t *testing.T) {
+	slow.Medium(t)
 	for name, hinder := range map[string]func(*aging){
 		"it cannot list its own":        func(a *aging) { a.restart(0); a.unlistable[0] = "/archive" },
 		"the others cannot list theirs": func(a *aging) { a.wipe(0); copy(a.unlistable[1:], []string{"/archive", "/archive", "/archive"}) },
@@ -174,6 +177,7 @@ func TestANotaryThatHasLostItsKeyStillCopiesItsOldCommitteesClosings(t *testing.
 }
 
 func TestAHugeClosingIsCopiedOnlyIfMoreThanFOfferIt(t *testing.T) {
+	slow.Medium(t)
 	for _, offering := range [][]string{{"n1"}, {"n1", "n2"}} {
 		a, _ := newArchived(t)
 		goesOn := false
@@ -196,6 +200,7 @@ func TestAHugeClosingIsCopiedOnlyIfMoreThanFOfferIt(t *testing.T) {
 }
 
 func TestAHugeClosingGoesToTheDiskAsItIsCopied(t *testing.T) {
+	slow.Medium(t)
 	a, _ := newArchived(t)
 	const sent = 40 << 20
 	var reached uint64

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node/maystop"
@@ -15,11 +16,17 @@ import (
 const mostBehind = 32
 
 // AskPeers asks the other members of each committee whether they have caught up with it, for MayStop.
+// Of one that is wound up, it also asks the ledgers whether they have done with it.
 func (n *Notary) AskPeers(poll protocol.Hash) {
 	n.poll.Begin(poll)
 	for _, s := range n.seats {
 		s.polled = s.count.Height
 		n.poll.Ask(&n.out, s.group(), s.others())
+		if s.group() != s.id && s.charter.Until < n.now {
+			for _, l := range n.network.Ledgers {
+				n.poll.Ask(&n.out, s.id, l.Replicas)
+			}
+		}
 	}
 }
 
@@ -53,10 +60,29 @@ func (n *Notary) MayStop() error {
 			continue
 		}
 		if err := n.poll.Short(s.group(), s.others(), s.committee.Quorum()); err != nil {
-			return fmt.Errorf("committee %.8s is wound up, and while any ledger holds an escrow under it, it %w", s.id, err)
+			if why := s.stillNeeded(&n.poll); why != "" {
+				return fmt.Errorf("committee %.8s is wound up, and %s, so it %w", s.id, why, err)
+			}
 		}
 	}
 	return nil
+}
+
+// stillNeeded says why a ledger may yet ask a wound-up committee for a verdict, or is empty. One that lies can harm only its own escrows.
+func (s *seat) stillNeeded(poll *maystop.Poll) string {
+	if s.now <= s.charter.Until {
+		return "ledgers take escrows under it until " + s.charter.Until.Time().UTC().Format(time.RFC3339)
+	}
+	var waiting []string
+	for _, l := range s.network.Ledgers {
+		if !l.Expelled && poll.Short(s.id, l.Replicas, 1) != nil {
+			waiting = append(waiting, l.ID)
+		}
+	}
+	if len(waiting) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("these ledgers are silent, are reconciling or hold an escrow under it (%s)", strings.Join(waiting, ", "))
 }
 
 func (n *Notary) answerStanding(from string, m *maystop.Question) {
@@ -79,7 +105,11 @@ func (n *Notary) answerStanding(from string, m *maystop.Question) {
 }
 
 func (n *Notary) hearStanding(from string, m maystop.Answer) {
-	if s := n.seat(m.Group); s != nil && m.Height+mostBehind < s.polled {
+	switch s := n.seat(m.Group); {
+	case s == nil:
+	case n.network.Is(from, config.Replica): // It may never have been shown the last charter.
+		m.CaughtUp = m.CaughtUp && m.Time > s.charter.Until
+	case m.Height+mostBehind < s.polled:
 		m.CaughtUp = false
 	}
 	n.poll.Hear(from, &m)

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/internal/notary/rejoin/quorumread"
 	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -112,6 +113,7 @@ func TestAHaltedMemberEndorsesNothingOfABranchThatLost(t *testing.T) {
 
 // n1 has halted, and n3 flushes for nobody, so n0 cannot catch up after a restart. Yet n3 keeps the log going.
 func TestALiarsBlocksDoNotKeepAMemberFromMustering(t *testing.T) {
+	slow.Medium(t)
 	for name, pages := range map[string]bool{"blocks that file nothing": false, "a page in every block": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newForest(t, 4, nobody)

@@ -70,6 +70,7 @@ func TestACallerThatTellsEachMemberOfDifferentPaymentsDelaysNobody(t *testing.T)
 }
 
 func TestACallerCannotBuryAPaymentAmongItsOwn(t *testing.T) {
+	slow.Medium(t)
 	m := newModel(t, 4)
 	victim := m.terms(m.now)
 	for _, name := range m.names {
@@ -103,6 +104,7 @@ func TestForgeriesDoNotHoldBackALapse(t *testing.T) {
 }
 
 func TestALateCopyDoesNotOvertakeATimelySignature(t *testing.T) {
+	slow.Medium(t)
 	s := newStory(t, 4)
 	s.do("stick", []string{"all"})
 	timely := s.submit(s.terms(s.now.Add(50*time.Millisecond)), true)
@@ -134,6 +136,7 @@ func TestAForgersSignaturesAreNotCheckedAgain(t *testing.T) {
 }
 
 func TestAFaultyProposerCannotMakeABlockLongToCount(t *testing.T) {
+	slow.Medium(t)
 	m := newModel(t, 4)
 	var block [][]byte
 	for some := range slices.Chunk(m.makeUp(7000, m.now.Add(time.Hour)), 1000) {
@@ -203,6 +206,7 @@ func (c *pageCounter) Try(key []byte) []byte {
 // n3 asks for n0's endorsement of each page in turn, and there are more than n0 keeps in memory.
 // A full one takes about a millisecond to read and hash, so 250 a second are a quarter of a core.
 func TestAMemberThatAsksForEveryPageInTurnHasFewRead(t *testing.T) {
+	slow.Medium(t)
 	const pages, seconds, allowed = deliver.MaxCached + 100, 1, 250
 	m := newModel(t, 4)
 	for range pages {
@@ -283,6 +287,7 @@ func TestWorkThatNoLedgerVouchesForGetsASmallPartOfTheLog(t *testing.T) {
 }
 
 func TestAMemberProposesFewSignaturesThatNoWalletHasSubmitted(t *testing.T) {
+	slow.Medium(t)
 	for submitted, want := range map[bool]int{false: 2, true: 5} {
 		m := newModel(t, 4)
 		m.stalled, m.members[1].stuck = true, true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A Submit waits in every member's inbox until long after its deadline, as behind a flood from its sender.
@@ -38,6 +39,7 @@ func TestAnUnreadSubmitHoldsBackOnlyItsOwnPayment(t *testing.T) {
 }
 
 func TestAnArchiveThatHangsRaisesAnAlarm(t *testing.T) {
+	slow.Medium(t)
 	a, _ := newArchived(t)
 	a.members[0].stuck = true
 	if a.run(2 * time.Minute); !strings.Contains(a.status(0).Archive, "does not answer") {

@@ -37,6 +37,8 @@ func (s *seat) patience(e observe.Event) time.Duration {
 	switch {
 	case !e.Fast:
 		return 0
+	case e.Payment.Gathered() && s.behindUntil == 0:
+		return fastpath.MostWait + relayWait
 	case s.busy() && s.behindUntil != 0:
 		return max(fastpath.MostWait+backlogGrace, s.fast.Patience(e.By.Name)+relayWait)
 	case s.busy():
@@ -51,6 +53,9 @@ func (s *seat) patience(e observe.Event) time.Duration {
 // promise takes up a batch whose answers have all been acted on, and reports whether the member
 // will vote for it once its disk is synced.
 func (s *seat) promise(b *observe.Batch) bool {
+	if b.Gather && b.News { // Whether or not it votes, since it may be the one honest member on duty.
+		s.relay.Watch(s.clock, b.Sheet, b.Carrier, b.Decided)
+	}
 	if b.Votable() && s.publisher.MayPromise(b.From, len(b.Payments)) {
 		s.observer.Promise(b)
 		s.route()
@@ -96,16 +101,13 @@ func (s *seat) vote() {
 		gathered := true
 		var carriers uint64 // The set of members that wait for the votes, to pass them on.
 		for _, c := range round {
-			if c.Of.Gather {
-				s.relay.Voted(s.clock, c.Of.Sheet, c.Of.Carrier, c.Of.Decided)
-				carriers |= 1 << c.Of.Carrier &^ (1 << s.me)
-			}
-			// While some member's votes are lacking or late, the ledgers must see for themselves whose.
-			if !c.Quiet && (!c.Of.Gather || s.fast.Patience(c.Caller) == 0 || s.fast.Straggling()) {
+			if !c.Quiet && (!c.Of.Gather || s.testifies(c)) {
 				notices.AddBatch(c.Of.Sheet, c.Of.Carrier == s.me)
 				gathered = gathered && c.Of.Gather
 			}
 			switch carrier := s.fast.Carrier(c.Of.Carrier); {
+			case c.Of.Gather:
+				carriers |= s.gather(c) &^ (1 << s.me)
 			case !c.Quiet && !s.busy():
 			case carrier == s.me:
 				s.unsealed = append(s.unsealed, c)
@@ -141,14 +143,14 @@ func (s *seat) gatherSeals() {
 		s.limits.votes.Charge(s.clock, s.names[member], observe.ForgeryCost)
 	}
 	for _, c := range s.fast.GivenUp() {
-		if !s.busy() {
+		if !s.busy() && !c.Of.Gather {
 			s.release(c.Of)
 		}
 	}
 	for _, c := range sealed {
 		b, news := c.Of, 0
 		if b.Sheet.Sealed(c.Seal); b.Gather {
-			s.relay.Sealed(b.Sheet, b.Carrier)
+			s.relay.Sealed(b.Sheet, b.Carrier, c.Carried)
 		}
 		for i, p := range b.Payments {
 			if !p.Decided() {

@@ -36,6 +36,7 @@ type visit struct {
 	ctx   context.Context
 	era   *protocol.EraID
 	pools []protocol.Pool
+	only  *protocol.Sieve // For its readings of history.
 }
 
 func (b *Book) visit(ctx context.Context, do func(*visit) error) error {

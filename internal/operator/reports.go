@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"io"
 	"strings"
@@ -42,7 +43,7 @@ func (v *visit) awaitTime(t time.Time) error {
 
 // each shows the records of a history in turn, for as long as more wants them.
 func (v *visit) each(h protocol.History, more func(*protocol.Escrow) bool) error {
-	for h.Limit = pageSize; ; {
+	for h.Limit, h.Only = pageSize, cmp.Or(h.Only, v.only); ; {
 		page, err := ask[*protocol.Page](v, new(h))
 		if err != nil {
 			return err
@@ -61,7 +62,11 @@ func (v *visit) each(h protocol.History, more func(*protocol.Escrow) bool) error
 // back shows what has executed in a history from a time up to a cursor, the latest first. It returns the cursor after which all that came.
 func (v *visit) back(account string, since time.Time, through uint64, take func(*protocol.Escrow)) (after uint64, err error) {
 	from, after := protocol.Instant(max(since.UnixMicro(), 0)), through
-	err = v.each(protocol.History{Account: account, From: through + 1, Backward: true, Since: from}, func(e *protocol.Escrow) bool {
+	h := protocol.History{Account: account, From: through + 1, Backward: true, Since: from}
+	if v.only != nil { // Only amounts are taken, which the ledger has without decoding anything.
+		h.Only = &protocol.Sieve{Brief: true, Bare: true}
+	}
+	err = v.each(h, func(e *protocol.Escrow) bool {
 		if e.SettledAt < from {
 			return false
 		}
@@ -142,6 +147,7 @@ func (b *Book) TrialBalance(ctx context.Context, at time.Time, to io.Writer) err
 }
 
 func (v *visit) trialBalance(t table, at time.Time) error {
+	v.only = &protocol.Sieve{Brief: true}
 	if err := v.awaitTime(at); err != nil {
 		return err
 	}
@@ -251,6 +257,7 @@ func (b *Book) Statement(ctx context.Context, address string, from, until time.T
 }
 
 func (v *visit) statement(t table, address string, from, until time.Time) error {
+	v.only = &protocol.Sieve{Brief: true}
 	account, err := v.account(address)
 	if err != nil {
 		return err

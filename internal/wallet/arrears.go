@@ -21,7 +21,7 @@ func (w *Wallet) Arrears(done Answer[customer.Arrears]) {
 
 func (w *Wallet) readBreaks(a customer.Arrears, after protocol.Hash, done Answer[customer.Arrears]) {
 	customer.Read(w.home, "", func(string) wire.Value { return &protocol.GetBreaks{After: after} }, done, func(page *protocol.Breaks) {
-		if !page.Open || len(page.Unfinished) > 0 || !w.sender.Swept() {
+		if !page.Open || len(page.Unfinished) > 0 || !w.sender.Sweep.Swept() {
 			done(customer.Arrears{Anywhere: true}, nil)
 			return
 		}

@@ -3,17 +3,18 @@ package wallet
 import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
-// PaymentsAt reads the payments that ended at one cursor of an account's history, or of all if address is empty.
-func (w *Wallet) PaymentsAt(address string, cursor uint64, done Answer[Page]) {
-	w.history(address, &protocol.History{From: cursor + 1, Backward: true, Limit: 1}, done)
+// Search reads a page of an account's history, or of all if address is empty, as a request has it.
+func (w *Wallet) Search(address string, request protocol.History, done Answer[Page]) {
+	w.history(address, &request, done)
 }
 
 // SentParties returns the party data of the outgoing payment whose attempt an escrow is.
 func (w *Wallet) SentParties(e *protocol.Escrow) (*protocol.Parties, *client.Error) {
-	return w.sender.Transmittal(e)
+	return w.sender.Slots.PartiesOf(slots.Note(e))
 }
 
 // UnderWayWithID returns the ends of a payment that has not ended: its attempt, and its offer if that awaits an answer.

@@ -39,14 +39,14 @@ func (w *Wallet) keepMarks() {
 	if k.loads != w.rows.Loads() {
 		w.readMarks()
 	}
-	sent := w.sender.Swept() && w.cursor >= k.sent+marksEvery
+	sent := w.sender.Sweep.Swept() && w.cursor >= k.sent+marksEvery
 	if !sent && w.receiver.Tidy() < k.received+marksEvery {
 		return
 	}
-	if k.received = max(k.received, w.receiver.Tidy()); w.sender.Swept() {
+	if k.received = max(k.received, w.receiver.Tidy()); w.sender.Sweep.Swept() {
 		k.sent = w.cursor
 	}
-	row := state.Row{Key: marksKey, Value: wire.Encode(&marks{w.sender.Tidy(), k.received})}
+	row := state.Row{Key: marksKey, Value: wire.Encode(&marks{w.sender.Sweep.Tidy(w.cursor), k.received})}
 	w.rows.Update(func(t *state.Tx) error { t.Set(row); return nil }, nil)
 }
 
@@ -56,7 +56,7 @@ func (w *Wallet) readMarks() {
 	if wire.Decode(row.Value, &saved) != nil || max(saved.Sent.Cursor, saved.Received) > w.cursor {
 		saved = marks{}
 	}
-	w.sender.WasTidy(saved.Sent)
+	w.sender.Sweep.WasTidy(saved.Sent)
 	w.receiver.WasTidy(saved.Received)
 	w.marking = marking{w.rows.Loads(), saved.Sent.Cursor, saved.Received}
 }

@@ -23,6 +23,11 @@ func Open(c *config.Node, now protocol.Instant, disk vfs.FS, rows *state.Copy) (
 	saved, _ := files.Read(disk, penalties) // Without it, every connector starts afresh.
 	w.market.Recall(saved, func(data []byte) error { return files.ReplaceUnsynced(disk, penalties, data) })
 	saved, _ = files.Read(disk, listings) // Without it, there are the other wallets to ask.
-	w.market.RecallListings(saved, func(data []byte) error { return files.Replace(disk, listings, data) })
+	w.start.recall = func() {
+		w.market.RecallListings(saved, func(data []byte) error { return files.Replace(disk, listings, data) })
+	}
+	if c.Partnered() {
+		w.openMarket()
+	}
 	return w, w.ledgers.KeepHeads(disk, folder), nil
 }

@@ -183,7 +183,7 @@ func Party(p *client.Payment) string {
 // ends returns the payments that a settled escrow ended: one for each of its
 // two accounts that is our customer's.
 func (w *Wallet) ends(e *protocol.Escrow, in *client.Payment) (ends []client.Payment) {
-	out, sent := w.sender.View(e)
+	out, sent := w.sender.Slots.View(e)
 	if sent && e.State != protocol.Refunded {
 		ends = append(ends, out)
 	}

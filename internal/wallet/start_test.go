@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/state/statetest"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
@@ -16,6 +17,7 @@ type starter struct {
 	rows    *statetest.Rows
 	prepare *protocol.Prepare
 	claim   *protocol.Claim
+	watches int
 }
 
 func newStarter(t *testing.T, rows *statetest.Rows) *starter {
@@ -30,7 +32,7 @@ func newStarter(t *testing.T, rows *statetest.Rows) *starter {
 
 func (s *starter) round(from string, input any) {
 	s.Step(wallettest.Clock, from, input)
-	for _, e := range slices.Clone(s.Ready(wallettest.Clock).Send) {
+	for _, e := range s.note(s.Ready(wallettest.Clock).Send) {
 		if r, ok := e.Message.(*protocol.Request); ok {
 			s.answer(r)
 		} else if e.To == "A/wallet" {
@@ -72,5 +74,44 @@ func TestARestartedWalletTakesAnAcceptanceBeforeItHasCaughtUp(t *testing.T) {
 	}))
 	if s.claim == nil || s.claim.Escrow != offer.ID {
 		t.Errorf("it claims %v", s.claim)
+	}
+}
+
+func TestAStartingWalletLinksToOtherFirmsOnceItHasItsOffers(t *testing.T) {
+	for name, then := range map[string]func(*starter){
+		"its ledger has shown them": func(s *starter) { s.round("A/0", &protocol.Changes{Stream: 1, Live: true}) },
+		"its ledger is slow":        func(s *starter) { s.note(s.Ready(wallettest.Clock.Add(homeLead)).Send) },
+	} {
+		s := newStarter(t, statetest.NewRows())
+		if s.watches > 0 {
+			t.Fatalf("it has asked %d firms for their listings, before it has its offers", s.watches)
+		}
+		if then(s); s.watches == 0 {
+			t.Errorf("%s, and it has asked no firm for its listing", name)
+		}
+	}
+}
+
+func (s *starter) note(sent []node.Envelope) []node.Envelope {
+	for _, e := range sent {
+		if _, ok := e.Message.(*protocol.WatchListing); ok {
+			s.watches++
+		}
+	}
+	return slices.Clone(sent)
+}
+
+func TestAnEarlyAnswerWaitsAMomentForTheOffers(t *testing.T) {
+	for name, then := range map[string]func(*starter){
+		"its ledger has shown them": func(s *starter) { s.round("A/0", &protocol.Changes{Stream: 1, Live: true}) },
+		"its ledger is slow":        func(s *starter) { s.Ready(wallettest.Clock.Add(homeLead)) },
+	} {
+		s, calls := newStarter(t, statetest.NewRows()), 0
+		if s.round("", Call(func(w *Wallet) { w.WhenOffersAreIn(func() { calls++ }) })); calls > 0 {
+			t.Fatal("an answer is judged before any offer has come")
+		}
+		if then(s); calls != 1 {
+			t.Errorf("%s, and the answer has been judged %d times", name, calls)
+		}
 	}
 }

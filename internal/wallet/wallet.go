@@ -18,6 +18,7 @@ import (
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/receive"
 	"example.com/relay/internal/wallet/restore/delivery"
+	"example.com/relay/internal/wallet/restore/lost"
 	"example.com/relay/internal/wallet/restore/replay"
 	"example.com/relay/internal/wallet/send"
 	"example.com/relay/internal/wallet/state"
@@ -73,14 +74,20 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.home = customer.NewHome(c, w.ledgers.Of(c.Self().Ledger), &w.out)
 	w.rows = state.New(rowSettings(c), w.home, &w.out)
 	w.home.OnEra = w.eraBegan
-	w.market = market.New(c, &w.out, now)
+	if w.market = market.New(c, &w.out, now); c.Partnered() {
+		w.market.Open() // It makes few links at first, and its customers are waiting to pay.
+	}
 	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, w.rows)
-	w.replays = replay.New(c.Self().Ledger, w.ledgers, &w.out, w.sender)
+	w.replays = replay.New(c.Self().Ledger, w.ledgers, &w.out, w.sender.Restores)
 	w.replays.Bank = postings{w}
 	w.replays.Refunded = w.sender.LostRefund
-	w.arrivals = delivery.New(c.Self().Ledger, w.ledgers, w.sender)
+	w.arrivals = delivery.New(c.Self().Ledger, w.ledgers, struct {
+		*send.Sender
+		*lost.Judge
+	}{w.sender, w.sender.Restores})
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox, w.rows)
-	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Details
+	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Slots.Details
+	w.market.Payee, w.market.Payer = w.sender.ExpectToPay, postbox.Expect
 	w.equip(c)
 	w.sender.Originals, w.sender.Claim = w.receiver.Received, w.claimFor
 	w.sender.PaidMeanwhile = func(e *protocol.Escrow) { w.replays.Signatures.Note(w.home.Client, e, e.Terms.ID()) }
@@ -124,6 +131,8 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 	case Call:
 		w.sender.Serving(w.Serving())
 		m(w)
+	case node.Crowding:
+		w.market.Machine = m
 	case node.Strain:
 		w.receiver.Strain(m)
 		w.market.Strain(m)
@@ -178,7 +187,9 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.setTime(now)
 	w.receiver.RoundBegan(cmp.Or(w.began, now))
 	w.began = 0
+	w.goOnStarting(now)
 	w.market.ListStanding(w.receiver.AllAutomatic(), w.receiver.NoneAutomatic())
+	w.market.Beat(w.home.AnswerBeat())
 	w.market.ReadListings()
 	w.out.WakeAt(coarse(w.sender.Ready()))
 	w.market.Ready()
@@ -206,6 +217,7 @@ func coarse(t protocol.Instant) protocol.Instant {
 }
 
 func (w *Wallet) changed(m *protocol.Changes) {
+	w.start.shown = w.start.shown || m.Live || len(m.Escrows) > 0
 	w.market.Record(m.Charters)
 	w.receiver.Showing(m)
 	defer w.receiver.Showing(nil)

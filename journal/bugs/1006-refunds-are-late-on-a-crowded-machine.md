@@ -26,4 +26,6 @@ These runs had no faults, standbys or short horizon, and `TestMadeUpPaymentsDela
 
 **A way to fix it.** Not tried. An abort on which all members agree could take the fast path, which needs one sync of theirs. The check could record how long syncs take.
 
-**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.
+**With credits.** Its test still fails, with 300 refunds over 2 s late and 22 escrows held too long. The load is light, so credits have no bearing on it.
+
+**At the last check.** It is not closed. On a busy machine its test failed again, with 79 refunds over 2 s late, 149 escrows held too long, and 616 orders told `busy` for others' load.

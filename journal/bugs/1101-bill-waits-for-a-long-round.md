@@ -19,3 +19,5 @@ So after any restart a stranger's unanswered offer would have the true payer's d
 There has been no time for a further attempt.
 
 **With credits that follow the beat.** Its test still fails. Only a replica's rounds are bounded by the clock.
+
+**At the last check.** It is not closed. Its test failed again.

@@ -59,3 +59,13 @@ It is still open. `brink` at 2 million an hour for 60 s, with seed 3852, leaves 
 | The same, with a starting wallet's writes exempt from the beat | 423 |
 
 So the beat is not the cause, and these runs are too noisy to say whether it adds to it. It does slow a restart: each of the wallet's first commits waits for a beat, and five in a row took 400 ms in a test.
+
+## The handshakes
+
+Most of what remained was a starting wallet's own handshakes, which kept it from its ledger for 690 ms. [It now reads its offers first](../a-restart-and-its-deadlines.md). On 32 cores at the longest beat, 177 breaches became 2, and a run on a poorer host had at least 3. It stays open.
+
+## Fewer handshakes
+
+A restarted wallet [now routes by its saved listings](../a-fault-at-peak.md), and links to connectors by degrees. `TestARestartedWalletWithOffersOpenLinksToConnectorsByDegrees` fails without that.
+On 18 cores that other programs shared, a restart of all 40 wallets had 2,448 breaches before and 48 after. The whole of `brink` for 60 s at the longest beat then had 25 there.
+Of those, 20 fell due in the 0.4 s after the restart, 3 in the second after the pause, and 2 after a later partition. It stays open, since it has not been run on a quiet machine.

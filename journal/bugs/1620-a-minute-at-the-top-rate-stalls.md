@@ -19,4 +19,6 @@ On another machine, which was otherwise idle, 3120fa87 carried 54 million for 45
 
 A payment [now writes 24 KB](../bytes.md). With that, one audited minute passed at 54 million, and a write took 0.3 or 0.4 ms throughout.
 
-**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.
+**With credits.** Its own test has not been run again.
+
+**At the last check.** It is not shown to be closed: its test needs 32 quiet cores, and has no new result.

@@ -33,3 +33,7 @@ By reading, a batch whose votes are late is decided by the log, whose leaves go 
 **With credits that follow the beat.** The test pays 4,871, and 2,699 within a second. With only 500 payments under way, a member's leaves grew from 744 KB to 2,566 KB in 2 s, and it sent 1,709 KB of verdicts besides.
 
 **With [gathered votes](../gathered-votes.md).** No batch falls back to the log any more, and the test pays 5,357, of which 2,990 within a second. It still fails, and the rest is not traced.
+
+**After [the changes for the start](../the-start.md), and many others.** It pays 8,383, of which 6,574 within a second. Only 221 of the 500 inward payments are that prompt, so it still fails. We do not know which change gained that.
+
+**At the last check.** It is not closed. Its test paid 7,484, of which 5,351 within a second, and 333 of the 500 inward payments were that prompt.

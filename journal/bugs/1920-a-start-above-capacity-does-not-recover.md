@@ -12,3 +12,7 @@
 **Cause.** [Counts showed five loops](../above-capacity.md) in which lateness made more work or needless refusals, and those are removed. This stays open until the run above has been repeated on a quiet machine.
 
 **With credits that follow the beat.** A start above capacity [collapsed](../credits.md#with-the-beat) while the credits' target grew on a strained machine, and that is gone. On ten cores such a start then paid 61% and not 49%. Its own test, on 32 cores, was not run.
+
+**With credits.** Its own test has not been run again. On ten cores, [a start a little above capacity](../stalls-and-surges.md#what-failed) paid about 70% of what was offered, and was late for its first 5 to 7 s.
+
+**At the last check.** It is not shown to be closed: its test needs 32 quiet cores, and has no new result.

@@ -14,3 +14,8 @@ Connectors took some 50 cores, replicas 40 and the tunnels 37. Ledgers lost thei
 **The fix.** A waiting node now [watches only its firm's ledgers](../standbys-watch-their-own.md), and a first start greets nobody. `ring-of-two` with standbys, which was not ready in 100 s on ten cores, now is in 37 s.
 
 It stays open until its test has passed. That needs 240 cores.
+
+**A storm of takeovers.** On 288 cores, 32 of 36 machines then became ready, but only after three minutes in which pairs kept trading places. [Three causes](../a-fault-at-peak.md#the-storm-of-takeovers) have been removed. On one starved machine, 99 takeovers of live nodes became 1.
+
+**That did not cure it.** On 288 other cores, at 5c2276d9, takeovers nearly ceased after two minutes, but after four most nodes were still not ready. On the one machine that we looked at, the tunnel that carries all its traffic took a whole core.
+In the earlier run, a machine that stayed behind had repeated three million SYNs, against 0.2 million other packets. So the likely cause is that dials which time out are repeated as fast as the network can carry them. Starting the standbys a minute after the rest has not been tried.

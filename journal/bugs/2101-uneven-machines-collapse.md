@@ -16,4 +16,4 @@ Its test only imitates that, with spinning threads on one machine of 32 cores.
 **Since then.** Wallets [no longer found committees on the same notaries](../notaries-behind.md), and hold back while those are behind. The test now scales its rate to the cores. On eight it paid 58% with no breach, in one run. It was not run there before the fix.
 A starved leader still keeps the lead, and the run on separate machines has not been repeated.
 
-**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.
+**With credits.** Its test has not been run again. [One run of `outage` on separate machines](../where-the-time-goes.md#the-last-runs) did not collapse, and had no breach. How uneven those were is not known.

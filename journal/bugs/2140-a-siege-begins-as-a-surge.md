@@ -1,6 +1,6 @@
 # 2140. As a siege begins, its wallet refuses payments on other corridors that wait for their receivers
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a griefer with thousands of new accounts a second at one wallet
 - Found by: the simulator
@@ -20,4 +20,4 @@ All 300 orders were then paid in each of the four simulated sieges, and we calle
 
 **With credits.** [They](../credits.md) replace the backlog by destination, and did not close it. On the first seed, 7 to 31 of the 300 orders are still refused, since a lane that is new has earned no credits.
 
-**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.
+**The fix.** In an overload, a lane that is asked for under half of an equal share of what the wallet pays [needs no credits](../stalls-and-surges.md). All 300 orders are now paid within a second in each of the twenty simulated sieges. Just before, 16 of them refused 5 to 36.

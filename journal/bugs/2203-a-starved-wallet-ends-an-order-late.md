@@ -13,3 +13,7 @@
 **Since then.** Its test has been run once, on three cores, and passed. Nothing was changed for it, so it stays open.
 
 **With credits that follow the beat.** It showed once more, after 6 s, with the whole outside check on one core.
+
+**Since then** its test has passed once more, on three cores. Nothing was changed for it, and its cause is still not proved, so it stays open.
+
+**At the last check.** It is not shown to be closed. Its test passed a third time, on six shared cores, but nothing was changed for it.

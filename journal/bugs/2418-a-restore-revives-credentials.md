@@ -4,29 +4,33 @@
 - Class: C
 - Takes: operator's act (restore)
 - Found by: a review
-- Tests: `TestATwinThatIsFirstToARestoredLedgerDoesNotServe`, `TestATokenThatWasRotatedInTheLostTimeStaysEnded`
+- Tests: `TestATwinThatIsFirstToARestoredLedgerDoesNotServe`, `TestATwinThatIsFirstToARestoredLedgerStopsIfItsTokenWasChanged`, `TestATokenThatWasRotatedInTheLostTimeStaysEnded`, `TestARestoreKeepsWhetherARotationCanBeRepeated`, `TestAStandbyRemembersTheGrantsThatARestoreLoses`, `TestATokenWhoseRotationIsLostEverywhereWaitsForItsHolder`
 
-**How it showed.** This is item K18 of a review of 4ac16274. A restore brought three kinds of ended credential back.
+**How it showed.** This is item K18 of a review of 4ac16274. A restore brought three kinds of ended credential back, since their ends were in the lost rows.
+Each now stays ended if the node that serves after the restore has any record of its end. What is left was proposed as a limit. An independent review found that the arguments below hold, but the bug stays open, since none covers the copy that survives at the wallet's other node.
 
-| Credential | Now |
-|---|---|
-| An account's own token that was revoked | Fixed with bug 2303: a restore ends them all. |
-| A grant's token that was rotated in the lost window | It ends as soon as the application makes any call with a later one, even while the grant is suspended (`TestATokenFromTheLostTimeEndsEarlierOnesWhileItsGrantIsSuspended`). If the application has made none, it works again once the holder confirms the grant, for whoever also has the application's key. |
-| The provider's old token, in a process that slept while its successor ran | That process serves if it is first to the restored ledger. |
+| Credential | It stays ended | What is left |
+|---|---|---|
+| An account's own token that was revoked | Always: a restore ends them all (bug 2303). | Nothing |
+| A grant's token that was rotated in the lost window | If the wallet ran through the restore, or has its disk, or stood by and followed the rows, or the application makes any call with a later token. | With none of those, it works again once the holder confirms the grant, for whoever also has the application's key. |
+| The provider's old token, in a process that slept while its successor ran | If the token's file on that machine has been changed. The process then stops, or stands by, before it uses a restored ledger's rows. | A machine that never got the new file serves under the old token, if it is first to the restored ledger. |
 
-**Cause.** The revocations were in the lost rows.
+**The fix for grants.** A rotation under a holder's consent, and the first use of its token, are added to the file `rotations` and synced before they are answered. After a restore the wallet makes each later one again, while the grant is still suspended.
+A standby also keeps the grants that it had followed before the new era, since the active node is often lost with the ledger.
 
-**Why the last two cannot be told from honest callers.**
-Take two histories that share a backup. In one the credential is ended afterwards, and in the other it is not. The wallet's disk may be lost, and the successor is down. After the restore the ledger, the caller and its request are the same in both, so the answer is too.
+- The first use is recorded too, since until then the old token can be exchanged for the new one again. A stamp alone, as first planned, would have had to end either that repeat or nothing.
+- Each record has a proof under the provider's token, so that a thief of the disk cannot leave a token there that outlasts the remedy.
+- A disk that fails is logged and done without, and one that hangs costs calls 2 s in all. To refuse the rotation would keep the old token alive, which is the very harm.
+- It costs two syncs for each rotation, shared between callers, and at most 128 MB. The last 100,000 rotations or more are kept. A grant whose latest is older than those has no record.
 
-So the only fix refuses the honest case too. Every grant would end at a restore, in place of waiting to be confirmed, and every wallet would have to be restarted. The guides promise otherwise.
-To have a confirmed grant's token count as expired would pass the test and mend nothing, since an expired token can be rotated.
+**Why the rest cannot be told from honest callers.** Take two histories that share a backup. In one the credential is ended afterwards, and in the other it is not. In both the ledger is restored, and every other node of the wallet is down.
 
-**An independent review** checked this argument, and finds that it holds for a complete fix, but does not rule out a partial one.
+- *A grant.* The wallet's disk is lost. The ledger, the wallet, the caller and its request are then the same in both, so the answer is too. A token that was issued in the lost time is no easier: its stamp shows that the wallet issued it, and not that it was the last.
+- *The twin.* Its memory and its files are the same in both, and no other node knows a provider's token. A plain restart on that machine would serve under the old token too, with no restore at all.
 
-- A token that was issued in the lost time, and then rotated, is no easier to tell. Its stamp shows that the wallet issued it, and not that it was the last. So to refuse only the backup's own token would not do, and every grant would indeed end.
-- The sleeping twin has heard nothing of its successor, and no other node knows a provider's token. Only a restart of every wallet after a restore would end it.
-- The argument needs the wallet to have lost what it knew. One that runs through the restore has the lost rows in memory, and drops them. It could keep each grant's latest token instead, and so could one that wrote them to its disk.
-  That would narrow the bug to a restore that also loses the wallet. It was not built, so for a wallet that survives, the bug is untried, and not shown to be beyond mending.
+So the only complete fix refuses the honest case too: every grant would end at a restore, and every wallet would have to be restarted. The guides promise otherwise, and `TestAWalletThatRunsThroughARestoreKeepsRotatedTokensEnded` needs a process that sees just what the twin sees to go on serving.
+An independent review checked this argument before the fixes above, which are the partial ones that it asked for. One copy is still not used: the file of a wallet's other node, if the one that serves has restarted since it followed those rotations.
 
-**[The table of kinds](../kinds-of-rows.md) does not end it.** A grant already waits for a confirmation, and whoever gives that cannot know which token was the last. The provider's token is in a file, and the only word that the old token could not give too is a reload by the node's operator. To require that of every wallet after every restore would break the documented steps, and was not done.
+**What waits, and what ends it.** No grant works after a restore until `relay confirm`. The wallet's log says that a rotated token may be back, and to have the application call first or to revoke the grant. The provider's guide has the token's file checked on every machine.
+
+**What failed.** [The table of kinds](../kinds-of-rows.md) does not end it, since whoever confirms a grant cannot know which token was the last. To have a confirmed grant's token count as expired would mend nothing, since an expired token can be rotated.

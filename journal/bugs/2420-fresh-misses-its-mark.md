@@ -1,6 +1,6 @@
 # 2420. Under a siege of new accounts, fewer than 99% of honest payments are paid
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: hostile customer
 - Found by: a review
@@ -15,3 +15,5 @@
 **With credits.** [They](../credits.md) did not close it. On a busy machine 83.0% of the besieged were paid, against 47.6% before, and in a shorter run 98.7%.
 
 **With credits that follow the beat.** `fresh` paid 97.4% of the besieged, on ten full cores.
+
+**Fixed.** With [room for the prompt orders of a siege's first moments](../stalls-and-surges.md), and cheaper payments, `fresh` paid all 2,207 of the besieged within a second, and all 14,215 other honest payments, on ten cores. That is one run, on a new seed.

@@ -13,4 +13,6 @@ Wallets refuse unequal shares of their demand, so some links run dry. We did not
 
 **What was tried.** Nothing yet. The mark has been left as it was first written.
 
-**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.
+**With credits.** Its test has not been run again. After a surge of five times the top rate for 20 s, `meridian` was prompt again within 2 s, twice.
+
+**At the last check.** It is not shown to be closed: its test has no new result, and nothing was changed for it.

@@ -4,7 +4,7 @@
 - Class: D
 - Takes: a restore, and one bad bit within the horizon, in a segment that no other copy has
 - Found by: an independent trial
-- Tests: `TestThreeReplicasServeAfterARestoreThatAcceptsRecentDamage`
+- Tests: `TestThreeReplicasServeAfterARestoreThatAcceptsRecentDamage`, `TestARestoreRefusesDamageThatNoOtherReplicaCouldCopy`
 
 **How it shows.** This is the first case of [2550](2550-accepted-damage-keeps-replicas-out.md), and the test is the one that it first had. With several replicas the restore refuses, even with `--accept-damage`. With one it exits with 0, and the replica stops as soon as it reads that part, which took seconds in the trial.
 The operator must mend the file, or use an older backup and so give up more.
@@ -17,3 +17,13 @@ The operator must mend the file, or use an older backup and so give up more.
 
 On a second reading, that does harm of its own. A copy has no history before a part that it goes round, so the other replicas would lack up to a horizon of sound records, and the restored one stops as corrupt before it need have archived them.
 A fix needs a new feature: a block that stands for lost records, which reads refuse and which keeps the slots in its index closed.
+
+**It was proposed as a limit,** since every copy of those records is destroyed. It stays open, because an independent review found no proof that the sound records after them must be lost too. It takes the loss of a majority of the disks, and then damage to the only copy that is left.
+
+*No ledger can serve every order from that copy.* Take two histories that differ only in the damaged records: in one a dated key has paid there, and in the other a different key has paid the same amount between the same accounts. An order under the first key must be told `paid` in one, and be paid in the other.
+The segment's index may survive, but it cannot say how an escrow ended. So the ledger can only refuse such orders, or give the records up in the open.
+
+*To give them up is a restore from an older backup,* which exists. Its lost window covers them, so reconciling puts back each that has a hop left, and promise 11 holds. The unbuilt block would keep more, namely the later deposits and transfers, but connectors could not read their hops in it, and the ledger would open only by a waiver.
+So the argument shows that the refusal is safe and that something must be lost. It does not show that no design could lose less.
+
+**The alarm.** With several replicas nothing hangs: the restore fails at once, changes nothing, and names the file and the two ways on.

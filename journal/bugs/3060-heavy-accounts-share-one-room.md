@@ -24,3 +24,5 @@ We did not keep it. It turns refusals into late refunds, and 160 accounts could 
 **Why the promise cannot hold for any number.** Eleven accounts with 8,448 each are more than those 90,000. Either the heavy ones are refused sooner, or a customer with one payment is.
 
 **With credits that follow the beat.** Nothing has changed, since this is a bound against hostile accounts.
+
+**At the last check.** It is not closed. Its test failed again, with 5,717 for each of two accounts.

@@ -12,4 +12,4 @@ If the old process had joined before it was cut off, it exits and all 10 are pai
 
 **Cause.** The fix of [3020](3020-a-thawed-notary-serves-beside-its-successor.md). `replaced`, in `notary/rejoin.go`, takes the last process to join for the last to have started. One that has yet to join still asks for the next life, whoever has the present one. Before that fix both ran on, and all 10 were paid.
 
-**The fix.** That of 3020 is undone, since this was the worse bug. So 3020 is open again.
+**The fix.** That of 3020 is undone, since this was the worse bug. 3020 was later [fixed in another way](../twins.md), in which neither process exits.

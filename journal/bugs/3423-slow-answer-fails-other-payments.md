@@ -10,5 +10,5 @@
 
 **Cause.** A request has many calls, and is answered whole. After a timeout the wallet asks the same calls together again.
 
-**What was tried.** With a state `pending`, which a core gives after 100 ms and the wallet asks about again, all 285 were paid, in three runs. That took 19 lines, but it changes the contract, and helps only a core that adopts it.
+**What was tried.** With a state `pending`, which a core gives after 100 ms and the wallet asks about again, all 285 were paid, in three runs. The contract now has that state, and [the gateway](../iso-20022.md) uses it. It helps only a core that adopts it.
 For the test's core, the wallet would have to split a request that has timed out.

@@ -1,6 +1,6 @@
 # 3820. A receiver's wallet that a surge has made the bottleneck is idle for a third of the time
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a surge of four times what one receiving wallet can carry, with the beat at its longest
 - Found by: the simulator
@@ -15,3 +15,5 @@ A payment then takes 570 to 690 ms however few are under way. That is over the t
 **What was tried.** Targets of 500 to 700 ms, paces of 80 to 125%, and a line of 20 ms in place of 100, on three seeds each. They paid 4,100 to 6,900 within a second, and none passed on all three.
 
 **What to do.** Nothing is lost. A wallet that is often the bottleneck needs more processors.
+
+**Since then.** The test pays 9,457 within a second, with its limits unchanged. We did not find which change cured it. It passes without [the shedding of a surge's first line](../stalls-and-surges.md), and the beat and the cost of a payment both changed meanwhile.

@@ -19,4 +19,6 @@ A starved node also charges a sender at most 50 µs for an input, since it canno
 
 **A way to fix it.** Charge every unvouched input, at every stage, to one budget of processor time that shrinks with the member's share of the machine.
 
-**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.
+**With credits.** Its test still fails: refunds came up to 6.2 s late, and accepted payments took a median of 5.7 s. Credits bind only honest wallets.
+
+**At the last check.** It is not closed. Its test failed again, with refunds up to 6.0 s late and a median of 5.6 s for accepted payments.

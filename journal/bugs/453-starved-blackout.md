@@ -34,4 +34,6 @@ The power cut of `outage` at 500,000 an hour had five late escrows, of up to 2.6
 
 **Since then.** With the fixes of bugs 861 and 1010, seed 1 paid 76%, with no `timely_unpaid` and 109 `held_too_long`, by up to 15 s. The eight that we read were refunds of payments that began in the last 340 ms before the first cut. The driver took 36 s to start the nodes after it.
 
-**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.
+**With credits.** Its test has not been run again.
+
+**At the last check.** It is not shown to be closed: its test needs eight quiet cores, and has no new result.

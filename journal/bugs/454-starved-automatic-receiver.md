@@ -28,4 +28,6 @@ In a run of `ordeal.py`, the ledger's news was left waiting at the end of only 2
 
 There has been no time for a further attempt.
 
-**With credits that follow the beat.** [They](../credits.md#with-the-beat) have not been shown to close it: its test has no result since.
+**With credits.** Its test still fails, with 3 of 145 refunded. Single orders are still read before they are refused.
+
+**At the last check.** It is not shown to be closed. Its test passed once with none of 148 refunded, but the slowest took 2.1 s of its 2.5, and nothing was changed for it. Two more passes prove nothing: run at a niceness of 10, the test does not starve the wallet.

@@ -25,3 +25,5 @@ On a simulated clock, an entry waited 6.2 s after four outages. It now waits und
 **Cost.** A committee that suddenly needs 8 s for a proposal takes three more steps, of f+1 rounds each, to learn that.
 
 **With credits that follow the beat.** Its test still fails, with waits of up to 4.3 s. Credits have no bearing on it.
+
+**At the last check.** It is not closed. Its test failed again in 8 cases, with waits of up to 4.3 s.

@@ -341,7 +341,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [580](580-stranger-taken-for-successor.md) | A | Any program that listens where a silent peer's name now leads is taken for its successor | a reader of the fix of bug 459 | fixed | `TestAnotherProgramOnThePortIsNotTakenForTheSuccessor` |
 | [581](581-dead-address-hides-successor.md) | A | One address of a name that never answers hides the peer at the next | a reader of the fix of bug 459 | fixed | `TestAnAddressThatNeverAnswersDoesNotHideTheSuccessorsOwn` |
 | [582](582-answer-during-probe.md) | E | A peer that answers while its name is being looked up still loses its link | a reader of the fix of bug 459 | fixed | `TestAPeerThatAnswersWhileItsNameIsLookedUpKeepsItsLink` |
-| [583](583-confirmed-and-forgotten.md) | C | Thousands of large two-faced firms delay a revocation to a node that has had it and lost it, just after several outages | a developer of the directory | **open** | `TestARevocationCrossesAgainToAPeerThatHasForgottenIt` |
+| [583](583-confirmed-and-forgotten.md) | C | Thousands of large two-faced firms delay a revocation to a node that has had it and lost it, just after several outages | a developer of the directory | fixed | `TestARevocationCrossesAgainToAPeerThatHasForgottenIt` |
 | [584](584-mending-trusts-clocks.md) | C | Mending a fork goes by two clocks, and can keep the lost machine's key and revoke its successor's | a reader of the fix of bug 490 | fixed | `TestMendingLeavesNoLostKeyGoodWhateverTheClocksAndWhicheverCopySigns` |
 | [585](585-two-replacements-look-like-one.md) | C | Two copies that have each replaced a node show no fork, so a lost key stays listed | a search of short histories with three copies of the offline keys | fixed | `TestMendingLeavesNoLostKeyGoodWhateverTheClocksAndWhicheverCopySigns` |
 | [586](586-long-consents-lengthen-rounds.md) | E | On a crowded machine, dust with long consents lengthens a wallet's rounds until other customers' offers are never shown | a tester of the clients | fixed | `TestARoundTakesOnlyAFewLongConsents` |
@@ -584,8 +584,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1008](1008-a-listed-replica-never-joins.md) | D | After a power cut and two lost disks, a ledger does not finish a change of members | the simulator, in 1 of 2,000 seeds | fixed | `TestAStartThatOnlyAFollowerHeardOfKeepsNobodyOut` |
 | [1009](1009-a-break-after-a-slow-restore.md) | A | A restore refunds the first hop of a paid universal payment that has no stub | CI | fixed | `TestABackupOfAnEarlierReleaseCanBeRestored` |
 | [1010](1010-breaches-in-a-collapse-were-not-read.md) | A | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | fixed | `TestLittleMoreIsLockedWhilePaymentsWaitForNotariesThatAreBehind` |
-| [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | **open** | `TestAStartDoesNotReadEveryRowIntoMemory` |
-| [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | **open** | `TestRecordsOfOldPaymentsLeaveRoomForNewOnes` |
+| [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | fixed | `TestAStartDoesNotReadTheShelf` |
+| [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | fixed | `TestRecordsOfOldPaymentsLeaveRoomForNewOnes` |
 | [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
 | [1102](1102-upgrade-lacks-a-bill-that-the-disk-lost.md) | A | An upgrade does not carry over a bill that the old release's disk had lost | a developer, by reading | fixed | `TestAnUpgradeKeepsTheBillsThatTheWalletsDiskHadLost` |
 | [1200](1200-no-notary-no-clock.md) | A | In a network with no notary, a lone replica believes a leap of under a minute at once | the developer of the fix of bug 668 | fixed | `TestWithNoNotaryALeapOfUnderAMinuteCutsShortNoEscrow` |
@@ -654,7 +654,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1526](1526-freeze-refused-for-space.md) | E | A freeze is refused while the ledger's disk is short | a tester | fixed | `TestALedgerAtItsFloorStillFreezesAnAccount` |
 | [1527](1527-money-in-a-closed-account.md) | E | An escrow that is already held can arrive in a closed account | a tester | fixed | `TestNoMoneyArrivesInAClosedAccount` |
 | [1528](1528-derived-token-cannot-be-revoked.md) | C | A customer's derived token cannot be revoked alone, and outlives the closing of its account | a tester | fixed | `TestTheTokenOfAClosedAccountDoesNotServeItsNextHolder` |
-| [1529](1529-export-reads-thrice.md) | E | The export reads its period twice, and all that has happened since | a tester | **open** | `TestAnExportReadsOnlyItsPeriod` |
+| [1529](1529-export-reads-thrice.md) | E | The export reads all that has happened since its period | a tester | fixed | `TestAnExportReadsOnlyItsPeriod` |
 | [1530](1530-unknown-pooled-name-locks.md) | E | A payment to an unknown pooled name locks money, and is then refunded | a tester | fixed | `TestAPaymentToAnUnknownPooledNameLocksNothing` |
 | [1531](1531-one-row-a-receiver.md) | B | A payroll says nothing of a paid row that has left the file | a tester | fixed | `TestAPayrollsResultsHideNoPayment` |
 | [1532](1532-paid-in-another-case.md) | B | A payroll calls a row paid if a name in another letter case was paid | a tester | fixed | `TestARowIsNotCalledPaidForANameInAnotherCase` |
@@ -714,10 +714,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** | `TestAStartJustAboveCapacityRecovers` |
 | [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** | `TestANationalNetworkWithStandbysStarts` |
 | [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** | `TestMeridianOutlastsNoisyNeighbours` |
-| [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | **open** | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
+| [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | fixed | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
 | [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | fixed | `TestDustDoesNotHideThatANotarysFloodHasMissed` |
 | [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | fixed | `TestNoRecordIsDatedBeforeItWasAskedFor` |
-| [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | **open** | `TestTheHistoryOfAQuietAccountIsOnePage` |
+| [2160](2160-a-quiet-account-visits-every-volume.md) | E | The history of a quiet account visits every volume of the archive | a benchmark, and reading | fixed | `TestTheHistoryOfAQuietAccountIsOnePage` |
 | [2161](2161-a-quote-just-beyond-a-ceiling.md) | B | A quote is given for up to twice what a connector's ceiling has room for | its author, while fixing [bug 1804](1804-quote-beyond-largest.md) | fixed | `TestTheLargestFirmQuoteIsPaid` |
 | [2180](2180-statement-across-a-restore.md) | B | A statement that is being read while its ledger is restored mixes two histories, and passes for whole | a tester of what is stored | fixed | `TestAStatementDoesNotGoOnAcrossARestore` |
 | [2200](2200-slow-greetings-hide-a-successor.md) | E | Among 40 wallets, the successor of a node that hung served some only after 5.7 s | an independent trial | fixed | `TestEveryWalletReachesTheSuccessorOfAHungNodeInTime` |
@@ -737,7 +737,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2311](2311-trades-after-pair-removed.md) | B | A connector's desk calls paid trades `lost` and `kept` | an independent trial | fixed | `TestATradeOnAForgottenLedgerIsNeitherLostNorKept` |
 | [2312](2312-reload-drops-fed-prices.md) | B | A reload for one pair withdraws every fed pair, and a firm quote is dishonoured | an independent trial | fixed | `TestAReloadWithdrawsOnlyTheFedPricesThatItWouldRefuse` |
 | [2313](2313-backup-keeps-bad-closing.md) | B | A notary's backup says "up to date" while a closing in it is damaged or missing | an independent trial | fixed | `TestABackupMendsWhatItsDiskHasLostOrDamaged` |
-| [2314](2314-lost-disk-after-wind-up.md) | D | A notary with a new disk never becomes ready, and no member may stop | an independent trial | **open** | `TestAStoreThatIsLostAfterAWindingUpIsMadeGood` |
+| [2314](2314-lost-disk-after-wind-up.md) | D | After a winding up, a notary with a new disk waits for its operator, and the others may not stop while a ledger may hold an escrow | an independent trial | limit | `TestAStoreThatIsLostAfterAWindingUpMattersOnlyUntilEveryLedgerHasDone` |
 | [2315](2315-volume-not-fetched.md) | E | A damaged volume that is taken out, as the guide says, is not fetched again | an independent trial | fixed | `TestAVolumeThatIsTakenOutIsFetchedOnceAReadNeedsIt` |
 | [2316](2316-snapshot-after-read-error.md) | A | A new replica gets a ledger's balances without its history, so a confirmed payment vanishes and its key pays again | an independent trial | fixed | `TestASnapshotIsWholeOrNeverEndsWhicheverReadFails` |
 | [2317](2317-pays-on-while-claims-hang.md) | A | A connector goes on paying out while its claims hang, and loses up to 86% of an account that is capped at 50% | an independent trial | fixed | `TestAPayoutCountsAgainstTheCapUntilItsClaimIsPaid` |
@@ -816,11 +816,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2417](2417-a-restart-breaks-a-firm-quote.md) | B | A firm quote is broken by its connector's restart, or by the end of its pair's price | a review | fixed | `TestAFirmQuoteIsHonouredAfterItsConnectorRestarts` |
 | [2418](2418-a-restore-revives-credentials.md) | C | A restore brings ended tokens back | a review | **open** | `TestATwinThatIsFirstToARestoredLedgerDoesNotServe` |
 | [2419](2419-a-cipher-of-our-own.md) | C | Letters use a cipher of our own and short pseudonyms, which have had no independent review | a review | fixed | `TestASealedTextOpensOnlyAsItWasSealed` |
-| [2420](2420-fresh-misses-its-mark.md) | E | Under a siege of new accounts, fewer than 99% of honest payments are paid | a review | **open** | `TestHonestPaymentsOutlastASiegeOfNewAccounts` |
+| [2420](2420-fresh-misses-its-mark.md) | E | Under a siege of new accounts, fewer than 99% of honest payments are paid | a review | fixed | `TestHonestPaymentsOutlastASiegeOfNewAccounts` |
 | [2421](2421-targets-of-speed-and-scale.md) | E | Targets of speed, scale and storage are missed | a review | **open** | `TestPaymentsRoundTheWorldMeetTheirMarks` |
-| [2422](2422-a-sound-majority-waits.md) | D | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | **open** | `TestASoundMajorityServesThoughOneOfItWasDemoted` |
+| [2422](2422-a-sound-majority-waits.md) | D | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | limit | `TestASoundMajorityThatMustWaitNamesTheCommandThatEndsIt` |
 | [2423](2423-a-dead-ledger-keeps-others-shut.md) | D | One dead ledger keeps every restored ledger shut until a waiver | a review | **open** | `TestARestoredLedgerOpensThoughAnUnrelatedOneIsDown` |
-| [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | **open** | `TestACustomerWithNoMoneyCannotFillItsLedgersDisk` |
+| [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | fixed | `TestReplicasShareOneCopyInAStoreAndServeItsHistory` |
 | [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | fixed | `TestAClosingIsBoundedThoughItsPaymentsShareADeadline` |
 | [2480](2480-query-parameters-are-ignored.md) | B | The API ignores a misspelt query parameter, and answers another question | an independent trial | fixed | `TestNoPartOfAQueryIsIgnored` |
 | [2481](2481-unknown-subcommand-succeeds.md) | B | A misspelt command, such as `relay accounts frezee`, does nothing and exits with 0 | an independent trial | fixed | `TestAnUnknownCommandIsAMistake` |
@@ -982,7 +982,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2825](2825-a-revocation-is-refused-in-a-dispute.md) | B | `directory add` refuses a revocation that was signed during a dispute | an independent trial | fixed | `TestABackdatedRevocationStillCountsAsTheLastReplacement` |
 | [2826](2826-a-standby-with-its-own-directory.md) | D | A change of key shuts out a standby that has its own copy of the directory | an independent trial | fixed | `TestAStandbyWithADirectoryOfItsOwnFollowsAChangeOfKey` |
 | [2827](2827-paid-bills-stay-in-doubt.md) | B | After a theft, a complete bill stays in doubt though nothing is listed as suspended | an independent trial | fixed | `TestWhatAThiefPlantedIsInDoubtAfterTheRemedy` |
-| [2828](2828-second-replacement-without-notes.md) | C | `directory add` misses a second replacement in an entry that an earlier release signed | a review | **open** | `TestASecondReplacementAmongOthersShowsInEntriesWithoutNotes` |
+| [2828](2828-second-replacement-without-notes.md) | C | `directory add` misses a second replacement in an entry that an earlier release signed | a review | fixed | `TestASecondReplacementAmongOthersShowsInEntriesWithoutNotes` |
 | [2829](2829-a-forgery-in-the-lost-window.md) | A | A thief's forgery is credited twice, if one restore loses both it and the revocation | a review | fixed | `TestAForgeryKeepsItsIDThoughTheRestoreLosesTheRevocation` |
 | [2840](2840-two-like-payments-put-back.md) | A | After a restore that puts two like payments back, a repeat of the second pays a third time | an independent trial | fixed | `TestEachOfTwoLikePaymentsThatARestorePutBackMustBeRead` |
 | [2841](2841-a-named-payment-reaches-the-next-holder.md) | A | A payment that names its receiver reaches the account's next holder | an independent trial | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
@@ -1010,7 +1010,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2901](2901-atomic-only-told-as-lock-too-long.md) | B | A universal order through a connector that is `atomic_only` is refused as `lock_too_long` | an independent trial | fixed | `TestARouteThatIsOnlyAtomicIsNotSaidToLockTooLong` |
 | [2902](2902-a-rename-changes-history.md) | B | A refunded payment loses its sender and memo when its receiver is renamed | an independent trial | fixed | `TestARefundedPaymentReadsTheSameAfterItsReceiverIsRenamed` |
 | [2903](2903-a-quote-ignores-max-hold.md) | B | A quote is given for a deadline that its connector always refuses | an independent trial | fixed | `TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit` |
-| [2904](2904-a-thawed-connector-fights-its-successor.md) | E | A connector that thaws beside its successor fails many of its payments, until one is stopped | an independent trial | **open** | `TestOneProcessOfAConnectorPrevailsOverItsThawedTwin` |
+| [2904](2904-a-thawed-connector-fights-its-successor.md) | E | A connector that thaws beside its successor fails many of its payments, until one is stopped | an independent trial | fixed | `TestOneProcessOfAConnectorPrevailsOverItsThawedTwin` |
 | [2905](2905-a-new-secret-ends-fed-prices.md) | E | A reload with a new webhook secret ends a connector's fed prices | an independent trial | fixed | `TestAFedPriceOutlastsAReloadWithANewWebhookSecret` |
 | [2906](2906-a-lock-limit-of-zero.md) | E | An order with a `max_lock_ms` of 0 may lock money for two minutes after its deadline | an independent trial | fixed | `TestALockLimitOfZeroIsNotTakenForTheDefault` |
 | [2915](2915-a-vouch-allows-a-move.md) | A | A vouch lets a moved majority serve, and their old machines can make a second ledger | an independent trial | fixed | `TestAVouchAloneDoesNotLetAMovedMajorityServe` |
@@ -1034,7 +1034,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2980](2980-an-old-forgery-in-the-lost-window.md) | A | A thief's forgery that an earlier release credited is credited again, if a restore after the upgrade loses it | a review | fixed | `TestWhatAnEarlierReleaseCreditedUnderEitherIDIsNotCreditedAgain` |
 | [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | limit | `TestAPayoutIsListedAndPaidOnceIfEveryCopyOfItsPriceIsLost` |
 | [2991](2991-every-copy-of-a-signature-is-lost.md) | A | A universal payment that was told `paid` is in doubt after a restore, if every copy of its signature is destroyed | a review | limit | `TestAPaidPaymentWithinOneLedgerIsListedAfterARestoreAndPaidAtMostOnce` |
-| [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | **open** | `TestANotaryThatThawsBesideItsSuccessorEnds` |
+| [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | fixed | `TestOfTwoProcessesOnlyTheOneThatTheDirectoryNamesServes` |
 | [3021](3021-a-silent-members-yes-is-pruned.md) | A | An atomic payment stays settled on some hops and locked on the others, if its committee loses its log and a member is silent | a review | fixed | `TestAVerdictThatReachedOneHopSettlesThemAll` |
 | [3030](3030-an-old-corrupt-folder-stands-for-a-lost-log.md) | A | A log that was set aside long ago stands for one that is lost | a review | fixed | `TestALogThatWasSetAsideLongAgoDoesNotStandForOneThatIsLost` |
 | [3031](3031-a-backup-keeps-another-replicas-file.md) | B | A backup into another replica's folder calls a sound store corrupt | an independent trial | fixed | `TestABackupKeepsNoOtherFileForItsNameSizeAndTime` |
@@ -1131,16 +1131,33 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3740](3740-closings-repeated-out-of-order.md) | A | Lost closings of a pooled account that are repeated out of order name the wrong holder for good | a review | fixed | `TestLostClosingsThatWereRepeatedOutOfOrderCanBeMended` |
 | [3741](3741-a-pooled-break-pays-the-next-holder.md) | A | A pooled account can be closed while a break is owed to it, and the break then pays its next holder | a review | fixed | `TestABreakOfAPooledAccountDoesNotPayItsNextHolder` |
 | [3742](3742-a-doubt-is-ended-before-the-signatures-are-read.md) | A | An escrow in doubt can be refunded while a starting wallet is still reading its signature from the disk | an independent trial | fixed | `TestNoDoubtIsEndedBeforeTheWalletHasReadItsSignatures` |
-| [3760](3760-a-slow-reader-is-not-passed-over.md) | E | A universal payment is refunded at a connector that does not read its stream, where f2ee2c13 went round it | a review | **open** | `TestAUniversalPaymentGoesRoundASlowReaderThatHasDustWaiting` |
+| [3760](3760-a-slow-reader-is-not-passed-over.md) | E | A universal payment is refunded at a connector that does not read its stream, where release 4.2 went round it | a review | fixed | `TestAUniversalPaymentGoesRoundASlowReaderThatHasDustWaiting` |
 | [3761](3761-a-refund-is-announced-again-after-a-restore.md) | B | A refund that a restore has lost is announced again, under a new webhook id | a long run | fixed | `TestARefundThatARestoreLosesKeepsItsWebhookID` |
 | [3801](3801-an-attempt-follows-one-that-was-put-back.md) | A | A ledger takes a third attempt after the first has been paid over its refund | a review | fixed | `TestNoAttemptFollowsOneThatWasPutBack` |
 | [3802](3802-a-break-is-listed-after-the-closing.md) | A | An account can change hands before another ledger's wallet has listed the break that is owed to it | a review | fixed | `TestNoAccountIsClosedWhileABreakMayYetBeListedForIt` |
 | [3803](3803-a-false-alarm-while-notaries-start.md) | E | A lone replica asks for its clock to be put right while its notaries are still starting | CI | fixed | `TestNotariesThatAreSlowToStartCauseNoError` |
-| [3820](3820-a-swamped-receiver-is-left-idle.md) | E | A receiver's wallet that a surge has made the bottleneck is idle for a third of the time | the simulator | **open** | `TestASurgeIsCarriedAtTheReceiversCapacity` |
-| [3870](3870-world-is-slower-on-few-cores.md) | E | Payments between continents are slower than they were, on a machine with few cores | a benchmark | **open** | `relay-lab bench world --rate 400000` |
+| [3820](3820-a-swamped-receiver-is-left-idle.md) | E | A receiver's wallet that a surge has made the bottleneck is idle for a third of the time | the simulator | fixed | `TestASurgeIsCarriedAtTheReceiversCapacity` |
+| [3870](3870-world-is-slower-on-few-cores.md) | E | Payments between continents are slower than they were, on a machine with few cores | a benchmark | fixed | `TestADistantLeaderIsSlowToTakeABeatUnasked` |
 | [3910](3910-a-restarted-wallet-keeps-its-ledger-shut.md) | D | A wallet that restarts during a restore keeps its ledger shut | the simulator | fixed | `TestAStartDoesNotWaitForARecordThatARestoredLedgerLacks` |
 | [3930](3930-a-bill-is-not-counted-after-its-key-is-lost.md) | B | A payment that a wallet accepted just before its key was lost for good is never counted in its bill | CI | fixed | `TestAPaymentThatALostWalletAcceptedIsCounted` |
 | [3970](3970-a-closing-during-the-halt.md) | A | A break pays the next holder of an account that changed hands during a restore's halt | an independent trial | fixed | `TestABreakDoesNotPayTheHolderThatCameDuringTheHalt` |
 | [3972](3972-a-payout-strands-money-in-a-frozen-treasury-account.md) | E | A payout strands money in a frozen treasury account | an independent trial | fixed | `TestNoMoneyIsBroughtToAFrozenTreasuryAccount` |
+| [4040](4040-a-starved-network-is-late-with-refunds.md) | E | A network with a fraction of the CPU that it needs refunds late, and misses some timely acceptances | a benchmark | **open** | `taskset -c 0-2 relay-lab bench meridian --rate 4000000 --seconds 20` |
+| [4080](4080-a-slow-route-on-a-full-machine.md) | E | On a full machine, most orders on a route that takes over 800 ms are refused, though to refuse them makes it no quicker | a review | **open** | `TestWhatIsMerelySlowIsAllPaidOnAFullMachineToo` |
+| [4081](4081-a-starved-connector-pays-under-15-percent.md) | E | When a connector loses three quarters of its CPU at the top rate, under 15% of that rate is sometimes paid | the simulator | **open** | `TestAConnectorThatIsStarvedAtTheTopRatePaysFifteenPercentOnEverySeed` |
+| [4120](4120-a-demotion-stalls-every-ledger.md) | E | Five seconds after a replica is lost, its ledger and every connector on it stall for a second | a benchmark | fixed | `TestALongerGapHasNothingSinceTheStartReadAgain` |
+| [4200](4200-refused-orders-cost-nothing.md) | E | A customer with no money can add to its ledger's history without end | a review | **open** | `TestACustomerWithNoMoneyCannotFillItsLedgersDisk` |
+| [4201](4201-the-shelf-stays-in-the-data-folder.md) | E | Open Payments' finished records stay in each replica's data folder for good | a review | **open** | `TestOldRecordsOfOpenPaymentsLeaveTheLedgersDisk` |
+| [4202](4202-a-key-that-a-store-has-broken.md) | E | A closing or a volume stays on its node's disk if the store has broken its key | CI | fixed | `TestAnObjectWhoseNameIsBrokenTakesTheNext` |
+| [4280](4280-payouts-keep-a-treasury-account-from-accepting.md) | E | Payouts keep a treasury account from accepting payments | an independent trial | fixed | `TestATreasuryAccountComesToAcceptPaymentsDuringAPayout` |
+| [4320](4320-an-enquiry-gets-an-incoming-status.md) | B | A request for an outgoing payment's status gets that of an incoming one | an independent trial | fixed | `TestAnOutgoingPaymentIsNotGivenTheStatusOfAnIncomingOne` |
+| [4321](4321-a-return-is-paid-after-it-was-called-unknown.md) | B | A return is paid after the gateway has said that it never will be | an independent trial | fixed | `TestAReturnThatWasCalledUnknownIsNeverTaken` |
+| [4322](4322-a-receivers-word-settles-a-payment.md) | B | A receiver's word has the sending hub told that a refunded payment is settled | an independent trial | fixed | `TestAReceiversWordSettlesNothing` |
+| [4323](4323-paid-unsigned-across-drivers.md) | B | A run on four drivers reported two payments as paid before they were signed for | a benchmark | fixed | `TestADriversSlowClockIsNoBreach` |
+| [4560](4560-a-trace-holds-the-floor.md) | E | A ledger with a short horizon stops archiving for ten minutes at a time | a benchmark | fixed | `TestATraceDoesNotHoldUpItsLedgersArchive` |
+| [4561](4561-an-empty-slot-is-sought-everywhere.md) | E | An old export or statement is slow if a receiver's record of one of its payments is missing or late | an independent trial | **open** | `TestAnOldSlotThatIsEmptyIsNotSoughtInEveryLaterVolume` |
+| [4600](4600-a-lone-notary-forgets-its-last-verdicts.md) | A | One bad bit makes a committee of one forget its last verdicts, in silence | a review | fixed | `TestACommitteeOfOneDoesNotStartWithoutTheEndOfItsLog` |
+| [4620](4620-reload-answered-too-soon.md) | E | A reload is answered a moment before the wallet's HTTP server has the new directory | CI | fixed | `TestAReloadIsNotAnsweredBeforeItsNewsHasBeenPassedOn` |
+| [4700](4700-six-hops-outlast-treacherys-limit.md) | E | A connector that stalls first on a universal route of six hops keeps the sender's money for 78 s, where `treachery` allows 70 | an independent trial | **open** | `TestTreacherysLongestRouteExpiresWithinItsLimit` |
 
 <!-- lab/bugs/list ends here. -->

@@ -1,7 +1,10 @@
 package attacks_test
 
 import (
+	"bytes"
 	"context"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,11 +54,19 @@ func TestAnOutageDoesNotMakeAutoUniversalThoughEveryWalletRestarts(t *testing.T)
 	if q := must(a.Quote(ctx, o)); q.Mode != client.Atomic {
 		t.Fatalf("set-up: the quote is %+v", q)
 	}
-	time.Sleep(2 * time.Second)
+	saved := func(name string) string {
+		c := must(n.Config(name))
+		return filepath.Join(c.Resolve(c.Data), "listings")
+	}
+	for data := []byte(nil); bytes.Count(data, []byte("atomic")) < 2; time.Sleep(20 * time.Millisecond) { // Its listing, and its limits.
+		must(0, ctx.Err())
+		data, _ = os.ReadFile(saved("A/wallet"))
+	}
 
 	for _, name := range []string{"atomic", "A/wallet", "B/wallet"} {
 		stop[name]()
 	}
+	must(0, os.RemoveAll(saved("B/wallet"))) // It may have a later listing, whose limits A's wallet would not know.
 	start("A/wallet")
 	start("B/wallet")
 	for range 12 {

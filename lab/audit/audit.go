@@ -123,7 +123,9 @@ func (a *auditor) readPart(p part) error {
 		switch {
 		case !p.Has(i / 2):
 		case i%2 == 0:
-			failures[i] = a.readLedger(a.ledgers[ledgers[i/2].ID])
+			l := a.ledgers[ledgers[i/2].ID]
+			l.driver = p.Part
+			failures[i] = a.readLedger(l)
 		default:
 			failures[i] = a.readWallet(int32(i / 2))
 		}

@@ -15,9 +15,10 @@ import (
 
 type ledger struct {
 	*local.LedgerSpec
-	hops  map[protocol.EscrowID]*hop
-	moved bool // It changed while its files were written.
-	blank bool // No replica of it could be read.
+	driver history.Part // Its clock dates what was seen of this ledger and its wallet.
+	hops   map[protocol.EscrowID]*hop
+	moved  bool // It changed while its files were written.
+	blank  bool // No replica of it could be read.
 }
 
 // A hop is a filled slot, with what the driver saw of it.

@@ -183,13 +183,27 @@ func (p *payment) checkDeliveries() {
 				p.breach(BadRoute, "its route crosses %s twice", s.ledger.ID)
 			}
 			route = append(route, s.ledger)
-			if s.executed() && (signed == never || signed > s.seenSettled && !s.unwatched) {
-				p.breach(PaidUnsigned, "%s executed before the receiver signed", s)
+			if s.executed() {
+				p.checkSignedFirst(s, last, signed)
 			}
 		}
 		if len(route) < p.MinHops {
 			p.breach(BadRoute, "it took %d hops, and the fewest possible is %d", len(route), p.MinHops)
 		}
+	}
+}
+
+// checkSignedFirst holds an executed hop to the time at which the receiver's driver accepted. That driver also watches
+// the last hop, so only an earlier one can have been dated by another clock.
+func (p *payment) checkSignedFirst(s, last *step, signed protocol.Instant) {
+	switch {
+	case signed == never:
+		p.breach(PaidUnsigned, "%s executed, and the receiver never signed", s)
+	case signed <= s.seenSettled || s.unwatched:
+	case s.ledger.driver != last.ledger.driver && signed <= workload.Millis(p.a.Network.Bounds.SkewMS).After(s.seenSettled):
+		p.warn(PaidUnsigned, "%s executed %v before the receiver signed, by two drivers' clocks", s, signed.Sub(s.seenSettled))
+	default:
+		p.breach(PaidUnsigned, "%s executed %v before the receiver signed", s, signed.Sub(s.seenSettled))
 	}
 }
 

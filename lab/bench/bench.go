@@ -196,7 +196,11 @@ func (r *run) start(ctx context.Context) (err error) {
 		return r.network.WaitReady(ctx)
 	}
 	if r.Years != nil {
-		r.Set = append([]string{fmt.Sprintf("horizon=%q", r.Years.HorizonMS.Duration())}, r.Set...)
+		set, err := r.settleAgeing()
+		if err != nil {
+			return err
+		}
+		r.Set = append(set, r.Set...)
 	}
 	if r.network, err = local.Create(filepath.Join(r.Out, networkFolder), r.Network, local.Options{Set: r.Set}); err != nil {
 		return err
@@ -249,6 +253,7 @@ func (r *run) stop() {
 	if r.ownsNetwork() {
 		r.network.Close()
 	}
+	r.ageing.stop()
 }
 
 // dropData leaves the nodes' configurations and logs.
@@ -259,5 +264,5 @@ func (r *run) dropData() (err error) {
 	for _, n := range r.network.Directory.Members {
 		err = errors.Join(err, os.RemoveAll(r.network.Path(n.Name, local.DataFolder)))
 	}
-	return err
+	return errors.Join(err, os.RemoveAll(filepath.Join(r.Out, storeFolder)))
 }

@@ -17,8 +17,8 @@ import (
 
 const (
 	usageFile = "usage.json"
-	// lead is how long before time zero the first driver asks the nodes what they have used so far.
-	lead = 5 * time.Second
+	// lead is how long before time zero the first driver asks the nodes what they have used so far, and leadPerNode is added for each.
+	lead, leadPerNode = 5 * time.Second, 2 * time.Millisecond
 )
 
 func (r *run) checkPart() error {
@@ -45,7 +45,7 @@ func (r *run) begin(ctx context.Context) (zero protocol.Instant, err error) {
 		return now().Add(10*time.Millisecond) / 1000 * 1000, nil
 	}
 	zero = protocol.InstantOf(r.At) / 1000 * 1000
-	node.Sleep(ctx, zero.Sub(now())-lead)
+	node.Sleep(ctx, zero.Sub(now())-lead-leadPerNode*time.Duration(len(r.meter.nodes)))
 	if r.before = r.meter.read(); now() > zero {
 		return 0, fmt.Errorf("this driver was ready %v after the time to begin", now().Sub(zero).Round(time.Millisecond))
 	}

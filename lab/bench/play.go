@@ -265,7 +265,7 @@ func (r *run) tune() (restore func(), err error) {
 	threads := runtime.GOMAXPROCS(0)
 	if len(r.Rows) > 0 && r.Net == "" && r.NodeCores == 0 {
 		seconds := 1 + int(r.Rows[len(r.Rows)-1].StartMS/1000)
-		runtime.GOMAXPROCS(min(threads, 2+len(r.Rows)/seconds/paymentsPerThread))
+		runtime.GOMAXPROCS(min((threads+1)/2, 2+len(r.Rows)/seconds/paymentsPerThread))
 	} else {
 		runtime.GOMAXPROCS(max(threads-r.NodeCores, 1))
 	}

@@ -23,8 +23,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// The kernel walks a process's page tables to find its PSS: a third of a second
-// for 6 GB. A sweep of all the nodes is therefore slow, and slower still if they are large.
+// A sweep of all the nodes is spread over some time, and over more if they are large or many.
 const (
 	minSweep   = 2 * time.Second
 	sweepPerGB = 2 * time.Second
@@ -37,7 +36,11 @@ type meter struct {
 	nodes   []local.Node
 	remotes []*remote // By node, if they were started elsewhere and can be asked.
 	samples []Sample
+	shares  map[int]share // By process.
 }
+
+// A share is how much of the files that a process has mapped is its own, since all the nodes map one program.
+type share struct{ mapped, own int64 }
 
 // A Sample is one sweep of all the nodes.
 type Sample struct {
@@ -91,6 +94,7 @@ func (m *meter) read() (r reading) {
 
 // watch takes samples until ctx ends, and one more then.
 func (m *meter) watch(ctx context.Context, zero protocol.Instant) {
+	m.shares = map[int]share{}
 	for last, sweep := len(m.nodes) == 0, minSweep; !last; {
 		last = ctx.Err() != nil
 		levels, asks := make([]Level, len(m.nodes)), m.asks()
@@ -127,7 +131,7 @@ func (m *meter) usage(i int) (cpu time.Duration, memory int64) {
 	if m.remotes != nil {
 		return m.remotes[i].usage()
 	}
-	return m.cpu(i), pssOf(m.network.PID(m.nodes[i].Name))
+	return m.cpu(i), m.pssOf(m.network.PID(m.nodes[i].Name))
 }
 
 func (m *meter) cpu(i int) time.Duration {
@@ -151,18 +155,29 @@ func cpuOf(pid int) (cpu time.Duration) {
 	return cpu
 }
 
-func pssOf(pid int) (size int64) {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
-	_, rest, _ := bytes.Cut(text, []byte("\nPss:"))
-	_, _ = fmt.Sscan(string(rest), &size) // Zero if the process has gone.
-	return size << 10
+// pssOf is a process's private memory and its share of the files. To find that share the kernel walks its page tables, which
+// would be an eighth of the driver's work. So we ask again only when it has mapped much more or less.
+func (m *meter) pssOf(pid int) int64 {
+	status := procFile(pid, "status")
+	mapped, s := status("RssFile")+status("RssShmem"), m.shares[pid]
+	if max(mapped-s.mapped, s.mapped-mapped) > s.mapped/4 {
+		rollup := procFile(pid, "smaps_rollup")
+		s = share{mapped, rollup("Pss_File") + rollup("Pss_Shmem")}
+		m.shares[pid] = s
+	}
+	return (status("RssAnon") + s.own) << 10
 }
 
-func writtenBy(pid int) (size int64) {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
-	_, rest, _ := bytes.Cut(text, []byte("\nwrite_bytes:"))
-	_, _ = fmt.Sscan(string(rest), &size) // Zero if the process has gone.
-	return size
+func writtenBy(pid int) int64 { return procFile(pid, "io")("write_bytes") }
+
+// procFile reads a file of named numbers. All are zero if the process has gone.
+func procFile(pid int, file string) func(name string) int64 {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
+	return func(name string) (n int64) {
+		_, rest, _ := bytes.Cut(text, []byte("\n"+name+":"))
+		_, _ = fmt.Sscan(string(rest), &n)
+		return n
+	}
 }
 
 // A size is the bytes in a node's folders, and how many of those are of some kinds.
@@ -224,15 +239,15 @@ func sizeOf(folders ...string) (total size) {
 
 // add counts a segment once, though for a while it is linked both in the history and in the archive.
 func (s *size) add(path string, info fs.FileInfo) {
-	bytes := info.Size()
+	bytes, linked := info.Size(), false
 	if stat, ok := info.Sys().(*syscall.Stat_t); ok && stat.Nlink > 1 {
-		bytes /= int64(stat.Nlink)
+		bytes, linked = bytes/int64(stat.Nlink), true
 	}
 	if s.all += bytes; strings.HasPrefix(path, archiveFolder+"/") {
 		s.archived += bytes
 	}
 	switch {
-	case reusedLog.MatchString(info.Name()):
+	case reusedLog.MatchString(info.Name()) && !linked: // Otherwise the history keeps it.
 		s.logs += bytes
 	case filepath.Ext(path) == ".extra":
 		s.evidence += bytes

@@ -13,7 +13,9 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/local/ports"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/weed"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -21,7 +23,8 @@ import (
 // This file plays the operators of a network that runs for years, and measures whether anything grows with its age.
 
 const (
-	coldFolder        = "cold" // Beside a replica's data folder.
+	coldFolder        = "cold"  // Beside a replica's data folder.
+	storeFolder       = "store" // Beside the network's.
 	looksPerHorizon   = 12
 	restartsPerWindow = 5
 )
@@ -37,8 +40,10 @@ type Growth struct {
 
 // ageing is what such a run has measured so far.
 type ageing struct {
-	disk     map[config.Role][]point // In MB, without the archives.
-	restarts []point                 // In ms.
+	disk     map[config.Role][]point // In MB. Without a store, that leaves the archives out.
+	store    *weed.Server            // Nil if SeaweedFS is not installed.
+	ports    ports.Range
+	restarts []point // In ms.
 }
 
 type point struct {
@@ -46,17 +51,44 @@ type point struct {
 	value float64
 }
 
-// mindArchives moves the replicas' volumes away as they appear, and samples every node's disk, until ctx ends.
+// settleAgeing returns the nodes' settings. If it can start a store, their archives are there, and nobody moves files.
+func (r *run) settleAgeing() ([]string, error) {
+	set := []string{fmt.Sprintf("horizon=%q", r.Years.HorizonMS.Duration())}
+	if _, err := weed.Find(); err != nil && os.Getenv("RELAY_WEED") == "" {
+		r.say("SeaweedFS is not installed, so volumes are moved away by hand, and archives do not count.")
+		return set, nil
+	}
+	var err error
+	if r.ageing.store, err = weed.Start(filepath.Join(r.Out, storeFolder), r.ageing.ports.Next); err != nil {
+		return nil, err
+	}
+	return append(set, r.ageing.store.Set()...), nil
+}
+
+func (a *ageing) stop() {
+	if a.store != nil {
+		a.store.Kill()
+		a.ports.Release()
+	}
+}
+
+// mindArchives samples every node's disk until ctx ends. Without a store, it moves the replicas' volumes away as they appear.
 func (r *run) mindArchives(ctx context.Context, zero protocol.Instant) {
 	r.ageing.disk = map[config.Role][]point{}
 	for node.Sleep(ctx, r.Years.HorizonMS.Duration()/looksPerHorizon) {
 		hot := map[config.Role]int64{}
 		for _, n := range r.meter.nodes {
 			s := sizeOf(r.network.Path(n.Name, local.DataFolder))
+			if r.ageing.store != nil {
+				s.archived = 0
+			}
 			hot[n.Role], hot[""] = hot[n.Role]+s.all-s.archived, hot[""]+s.all-s.archived
 		}
 		for role, bytes := range hot {
 			r.ageing.disk[role] = append(r.ageing.disk[role], point{now().Sub(zero), float64(bytes) / 1e6})
+		}
+		if r.ageing.store != nil {
+			continue
 		}
 		if err := r.moveVolumes(filepath.Join(local.DataFolder, archiveFolder), coldFolder); err != nil {
 			r.say("Volumes could not be moved away: %v", err)

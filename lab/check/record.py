@@ -117,8 +117,11 @@ class Index:
         return any(c["body"] and c["sent"] < end and (c["status"] != 200 or c["got"] > off) for c in choices)
 
     def surely_automatic(self, last):
-        choices = self.choices[f"{last['ledger']}:{last['payee']}"]
-        return all(c["body"] for c in choices) and any(c["status"] == 200 and c["got"] + SECOND < last["prepared"] for c in choices)
+        """A theft of the wallet's key suspends every choice that was made before the wallet had its new key."""
+        choices, wallet = self.choices[f"{last['ledger']}:{last['payee']}"], last["ledger"] + "/wallet"
+        thefts = [x["at"] for x in getattr(self, "revoked", []) if x["node"] == wallet and x["at"] < last["terms"]["deadline"]]
+        since = max((f["end"] for f in self.faults if f.get("on") == wallet and any(f["start"] <= at <= f["end"] for at in thefts)), default=0)
+        return all(c["body"] for c in choices) and any(c["status"] == 200 and since < c["sent"] and c["got"] + SECOND < last["prepared"] for c in choices)
 
     def versions(self, key):
         """The orders that the key may have been used for."""

@@ -157,7 +157,7 @@ async def play(net, record, cheats, args):
         await asyncio.sleep(0.2)
     await until_still(replicas)
 
-    if record["horizon"]:
+    if record.get("horizon"):
         say("repeating orders from beyond the horizon")
         await repeat_old_orders(net, customers, replicas)
     say("reading every account and replica")

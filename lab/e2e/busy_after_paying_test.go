@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const busyAfterPayingNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 4000, "skew_ms": 50, "down_ms": 0},
@@ -19,6 +20,7 @@ const busyAfterPayingNetwork = `{"format": 1, "bounds": {"message_ms": 100, "com
 // A customer runs many commands at once with one token, as a payroll would. The others take
 // the token's last place between this one's order and its wait. The proxy only fixes that timing.
 func TestPayDoesNotReportAPaymentThatWasMadeAsRefused(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	t.write("one.json", busyAfterPayingNetwork)
 	t.run("relay init one.json")

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestCheckRefusesAReplicaThatCouldNotStart(t *testing.T) {
+	slow.Medium(t)
 	b := newBank(t)
 	file := b.net.Path("A/0", local.ConfigFile)
 	check := "relay check " + file
@@ -38,6 +40,7 @@ func TestCheckRefusesAReplicaThatCouldNotStart(t *testing.T) {
 
 // A start would write the file again.
 func TestCheckDoesNotBlameTheSettingsForABadBit(t *testing.T) {
+	slow.Medium(t)
 	b := newBank(t)
 	b.up(bankReplicas...)
 	b.wait(bankReplicas...)

@@ -92,6 +92,7 @@ func TestCheckRefusesAFolderOrAnAddressThatAStartCannotHave(test *testing.T) {
 }
 
 func TestCheckRefusesANotaryWithoutItsArchive(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	t.run(`sed -i -e '/^archive *=/d' -e '1i archive = "cold"' N/node.toml`)
 	t.expect(1, "relay check N/node.toml", "the archive's folder must be made")

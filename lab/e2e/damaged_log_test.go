@@ -61,7 +61,11 @@ func TestABitFlippedInTheLogLosesNothingInSilence(t *testing.T) {
 
 			wallet, err := n.Client("A")
 			t.check(err)
-			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+			within := patience
+			if c.flip { // It need not come back at all.
+				within = 15 * time.Second
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), within)
 			defer cancel()
 			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 				if account, err := wallet.Account(ctx, "A:1"); err == nil {

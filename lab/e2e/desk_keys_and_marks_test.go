@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // deskFile makes the desk's network, with a file called secret at its connector. It returns a way to add to that one's first settings.
@@ -32,6 +33,7 @@ func deskFile(t terminal, secret string) (_ *local.Network, set func(setting, se
 }
 
 func TestTwoKeysOfDeskTransfersNeverBecomeOne(test *testing.T) {
+	slow.Medium(test)
 	t, token := newTerminal(test), strings.Repeat("desk", 11)
 	n, set := deskFile(t, token)
 	set("desk_token_file = 'secret'", "")
@@ -60,6 +62,7 @@ func TestTwoKeysOfDeskTransfersNeverBecomeOne(test *testing.T) {
 }
 
 func TestAMarkThatAReloadSetsWarnsOfLowLiquidity(test *testing.T) {
+	slow.Medium(test)
 	var warned sync.Map
 	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var m struct{ Data connector.Liquidity }

@@ -24,6 +24,7 @@ const deskNetwork = `{"format": 1, "bounds": {"message_ms": 500, "commit_ms": 40
  "trust": {"none": {"notaries": [], "f": 0}}}`
 
 func TestADesksTradesAgreeWithItsBalancesAfterItHasLostItsDisk(test *testing.T) {
+	slow.Medium(test)
 	t := reader{terminal: newTerminal(test)}
 	t.write("desk.json", deskNetwork)
 	t.run("relay init desk.json")

@@ -6,7 +6,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
@@ -53,14 +52,16 @@ func TestANetworkStartsAfterALedgerHasLeft(test *testing.T) {
 }
 
 func TestANetworkStartsAfterALedgerHasLeftWithoutItsWallet(test *testing.T) {
+	slow.Medium(test)
 	t := twoLedgers(test)
 	t.run("relay directory remove B --directory relay-net/directory.json --identities relay-net/identities")
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	t.check(t.network().Up(ctx))
 }
 
 func TestANetworkStartsAfterAFirmHasLeft(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	t.write("network.json", `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 400, "skew_ms": 50, "down_ms": 0},
 	 "ledgers": [{"id": "A", "asset": "USD", "scale": 0, "replicas": 1, "customers": 5, "balance": 0, "trust": "none"}],
@@ -72,6 +73,7 @@ func TestANetworkStartsAfterAFirmHasLeft(test *testing.T) {
 }
 
 func TestStatusSaysWhyAReplicaWaits(test *testing.T) {
+	slow.Medium(test)
 	t := twoLedgers(test)
 	t.start("relay up", "4 processes are up").stop(os.Interrupt)
 	t.run("mv relay-net moved")

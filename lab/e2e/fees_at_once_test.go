@@ -10,10 +10,12 @@ import (
 	"testing"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // Another clerk changes another fee before each call that the command makes.
 func TestSettingAFeeUndoesNoOtherClerksChange(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	n, _ := t.upAlone()
 	api, token, err := n.API("kenya")

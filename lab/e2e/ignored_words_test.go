@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestAnUnknownCommandIsAMistake(test *testing.T) {
@@ -23,6 +25,7 @@ func TestAnEmptyArgumentIsAMistake(test *testing.T) {
 }
 
 func TestARedirectIsNotTakenForSuccess(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	n, _ := t.upAlone()
 	api, token, err := n.API("kenya")

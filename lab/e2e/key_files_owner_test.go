@@ -5,10 +5,13 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 // As deploy/relay@.service has it, the node runs as a user of its own, and root looks after its folder.
 func TestChangingAKeyLeavesItsFileReadableByTheNode(test *testing.T) {
+	slow.Medium(test)
 	if os.Geteuid() != 0 {
 		test.Skip("only root can give a file away")
 	}
@@ -26,6 +29,7 @@ func TestChangingAKeyLeavesItsFileReadableByTheNode(test *testing.T) {
 }
 
 func TestChangingAKeyFollowsALinkToItsFile(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	t.run("relay keygen notary accra --address 127.0.0.1:7000 >entry.json && relay directory add entry.json")
 	t.run("mkdir vault && mv accra/key vault && ln -s ../vault/key accra/key && relay keys change accra/node.toml >entry.json")

@@ -55,7 +55,11 @@ func TestALoneReplicaDoesNotStartAfreshOnADamagedStore(t *testing.T) {
 			t.check(n.Start("A/0"))
 			t.check(n.Start("A/wallet"))
 
-			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			within := 10 * time.Second // It need not come back at all.
+			if name == "control" {
+				within = patience
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), within)
 			defer cancel()
 			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 				if after, err := wallet.Account(ctx, "A:2"); err == nil {

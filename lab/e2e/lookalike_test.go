@@ -3,9 +3,12 @@ package e2e
 import (
 	"strings"
 	"testing"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestANameThatCanBeMistakenIsRefused(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	t.write("network.json", oneLedger)
 	t.run("relay init network.json")

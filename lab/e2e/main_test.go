@@ -82,10 +82,13 @@ func (t terminal) command(line string) *exec.Cmd {
 	return cmd
 }
 
+// detours are what any command may log, beside its answer, when a replica is slow to answer it.
+var detours = regexp.MustCompile(`(?m)^\S+ \S+ INFO changing route .*\n`)
+
 func (t terminal) try(line string) (output string, status int) {
 	cmd := t.command(line)
 	text, _ := cmd.CombinedOutput()
-	return string(text), cmd.ProcessState.ExitCode()
+	return detours.ReplaceAllString(string(text), ""), cmd.ProcessState.ExitCode()
 }
 
 // expect runs a command line, which must exit with a status and print some phrases.
@@ -106,7 +109,9 @@ func (t terminal) run(line string, phrases ...string) string {
 
 func (t terminal) decode(text string, v any) {
 	t.Helper()
-	t.check(json.Unmarshal([]byte(text), v))
+	if err := json.Unmarshal([]byte(text), v); err != nil {
+		t.Fatalf("%v:\n%s", err, text)
+	}
 }
 
 func (t terminal) write(name, text string) {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const newAPIURLNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 4000, "skew_ms": 50, "down_ms": 0},
@@ -17,6 +18,7 @@ const newAPIURLNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms
 
 // "Change an entry" in docs/guides/keys.md, for a wallet's api.
 func TestAReloadGivesOpenPaymentsTheWalletsNewURL(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	t.write("one.json", newAPIURLNetwork)
 	t.run("relay init one.json --open-payments")

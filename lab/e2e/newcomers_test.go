@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 
+	"example.com/relay/client"
+	"example.com/relay/internal/admin"
 	"example.com/relay/lab/testkit/slow"
 )
 
@@ -32,8 +35,18 @@ func TestANewcomerPresentsItsOwnAdmissionOrSaysWhatItWaitsFor(test *testing.T) {
 	notary("rogue", "7060", "other.json")
 	t.run("relay directory add rogue.json accra.json delhi.json --directory other.json --identities other")
 	t.start("relay notary rogue/node.toml 2>&1", "waiting to be admitted")
-	if status := t.status("rogue"); status.Ready || !slices.Contains(status.RefusedBy, "accra") {
+	if status := t.status("rogue"); status.Ready || !slices.Contains(status.Admission.RefusedBy, "accra") {
 		t.Errorf("its status is %+v", status)
+	}
+	endpoint, err := admin.ClientOf(filepath.Join(t.dir, "rogue/node.toml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if a, err := client.NewAdmin(endpoint.URL, endpoint.Token).Admission(t.Context()); a.Met || a.Waiting != client.ToBeAdmitted || !slices.Contains(a.RefusedBy, "accra") {
+		t.Errorf("its admission is %+v (%v)", a, err)
+	}
+	if a, err := client.NewAdmin(endpoint.URL, "a stranger's token").Admission(t.Context()); err == nil {
+		t.Errorf("a stranger is told %+v", a)
 	}
 	t.expect(1, "relay directory --config accra/node.toml | grep rogue")
 }

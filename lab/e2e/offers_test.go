@@ -7,9 +7,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestOffersDoesNotSayThatNothingWaitsForAnAccountThatItCannotSee(test *testing.T) {
+	slow.Medium(test)
 	t := twoLedgers(test)
 	n := t.network()
 	t.check(n.Up(t.Context()))

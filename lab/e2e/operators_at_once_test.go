@@ -43,6 +43,7 @@ func TestTwoOfAnOperatorsCommandsAtOnceAreBothAnswered(t *testing.T) {
 
 // No lock reaches from one machine to another, which a copy of the operator's folder stands for.
 func TestAnOperatorsCommandsFromTwoMachinesAreBothAnswered(test *testing.T) {
+	slow.Medium(test)
 	b := newBank(test)
 	b.carry(&longLine{delay: 25 * time.Millisecond})
 	b.check(b.net.Up(b.Context()))
@@ -60,6 +61,7 @@ func TestAnOperatorsCommandsFromTwoMachinesAreBothAnswered(test *testing.T) {
 }
 
 func TestStatusesAtOnceCallNoHealthyReplicaDown(test *testing.T) {
+	slow.Medium(test)
 	b := newBank(test)
 	b.check(b.net.Up(b.Context()))
 	b.wait(bankReplicas...)

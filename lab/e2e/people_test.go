@@ -52,6 +52,7 @@ func TestTheDemo(test *testing.T) {
 }
 
 func TestNoNodeOutlivesAParentThatIsKilled(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	t.write("pair.json", pair)
 	up := t.start("relay up pair.json", "Ctrl-C")

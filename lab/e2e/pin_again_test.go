@@ -1,6 +1,10 @@
 package e2e
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/relay/lab/testkit/slow"
+)
 
 func TestPinningAgainKeepsWhatOldReceiptsNeed(test *testing.T) {
 	t := newTerminal(test)
@@ -14,6 +18,7 @@ func TestPinningAgainKeepsWhatOldReceiptsNeed(test *testing.T) {
 }
 
 func TestPinningAgainWarnsOfALedgerWithAnotherIdentity(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	t.run(`for d in first second; do mkdir $d && cd $d && relay keygen operator A/operator --asset X --scale 2 >A.json &&
 	relay keygen ledger A/0 --address 127.0.0.1:1 >A.0.json && relay keygen wallet A/wallet --address 127.0.0.1:1 >A.wallet.json &&

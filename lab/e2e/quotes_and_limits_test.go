@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A lonePair is a running network in which one connector, K, trades from A to B. Nobody accepts automatically.
@@ -76,6 +78,7 @@ func TestNoQuoteIsGivenForADeadlineBeyondItsConnectorsLimit(test *testing.T) {
 }
 
 func TestAFedPriceOutlastsAReloadWithANewWebhookSecret(test *testing.T) {
+	slow.Medium(test)
 	endpoint := httptest.NewServer(http.NotFoundHandler())
 	defer endpoint.Close()
 	t := newLonePair(test, func(t lonePair) {
@@ -95,6 +98,7 @@ func TestAFedPriceOutlastsAReloadWithANewWebhookSecret(test *testing.T) {
 }
 
 func TestALockLimitOfZeroIsNotTakenForTheDefault(test *testing.T) {
+	slow.Medium(test)
 	t := newLonePair(test, func(lonePair) {})
 	url, token, err := t.net.API("A")
 	t.check(err)
@@ -126,31 +130,50 @@ func TestAQuoteKeepsToTheLimitsOfAConnectorThatIsDown(test *testing.T) {
 	}
 	missed := func() bool {
 		info, err := t.sender.Info(t.Context())
-		return err == nil && info.Unheard > 0
+		return err == nil && info.Unheard == 1
+	}
+	saved := func(name string) string {
+		wallet, err := t.net.Config(name)
+		t.check(err)
+		return filepath.Join(wallet.Resolve(wallet.Data), "listings")
+	}
+	// K lists afresh whenever its delays change. If B's wallet showed a later listing than A's has, that one's limits would be unknown.
+	forget := func(name string) {
+		t.net.Stop(name)
+		t.check(os.RemoveAll(saved(name)))
+	}
+	start := func(names ...string) {
+		for _, name := range names {
+			t.check(t.net.Start(name))
+		}
+		for _, name := range names {
+			t.check(t.net.WaitFor(t.Context(), name))
+		}
 	}
 	wantRefused("with K up", tooLarge, protocol.NoLiquidity)
 	wantRefused("with K up", tooLong, protocol.TooMuchTime)
 
-	wallet, err := t.net.Config("A/wallet")
-	t.check(err)
-	saved := filepath.Join(wallet.Resolve(wallet.Data), "listings")
-	t.eventually("the wallet to save K's prices", func() bool { _, err := os.Stat(saved); return err == nil })
+	// The first write may have only another wallet's word for K's prices, which lacks its largest amount.
+	t.eventually("the wallet to save K's limits", func() bool {
+		data, _ := os.ReadFile(saved("A/wallet"))
+		return bytes.Contains(data, wire.Encode(&protocol.Limit{From: "A", To: "B", Largest: 500}))
+	})
+	forget("B/wallet")
 	t.net.Kill("K")
+	start("B/wallet")
 	t.eventually("the wallet to miss K", missed)
 	wantRefused("with K down", tooLarge, protocol.NoLiquidity)
 	wantRefused("with K down", tooLong, protocol.TooMuchTime)
 
 	t.net.Stop("A/wallet")
-	t.check(t.net.Start("A/wallet"))
-	t.check(t.net.WaitFor(t.Context(), "A/wallet"))
+	forget("B/wallet")
+	start("A/wallet", "B/wallet")
 	tooLarge.Mode, tooLong.Mode = client.Universal, client.Universal
 	wantRefused("after the wallet's restart", tooLarge, protocol.NoLiquidity)
 	wantRefused("after the wallet's restart", tooLong, protocol.TooMuchTime)
 
-	t.net.Stop("A/wallet")
-	t.check(os.Remove(saved))
-	t.check(t.net.Start("A/wallet"))
-	t.check(t.net.WaitFor(t.Context(), "A/wallet"))
+	forget("A/wallet")
+	start("A/wallet")
 	wantRefused("with only another wallet's word for K's prices", tooLarge, protocol.Unavailable)
 	wantRefused("with only another wallet's word for K's prices", tooLong, protocol.Unavailable)
 }

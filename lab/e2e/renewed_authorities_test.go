@@ -12,10 +12,12 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // To check a grant request, wallet B fetches its client's keys from wallet A. That has none, so B refuses it once it believes A.
 func TestAReloadHasAWalletBelieveAnothersCertificate(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	t.write("network.json", strings.Replace(oneLedger, `[{"id": "A"`,
 		`[{"id": "B", "asset": "EUR", "scale": 2, "replicas": 1, "customers": 2, "balance": 1000, "trust": "none"}, {"id": "A"`, 1))

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 const sameCommandTwiceNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 4000, "skew_ms": 50, "down_ms": 0},
@@ -18,6 +20,7 @@ const sameCommandTwiceNetwork = `{"format": 1, "bounds": {"message_ms": 100, "co
 
 // The first command's order is slow to arrive, and the same command is run again meanwhile. The proxy only fixes that timing.
 func TestTheSameCommandIsNotCalledAnotherOrder(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	t.write("one.json", sameCommandTwiceNetwork)
 	t.run("relay init one.json")

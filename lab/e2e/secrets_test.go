@@ -17,6 +17,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const (
@@ -88,6 +89,7 @@ func TestWalletsOnOtherHostsServeTLS(test *testing.T) {
 }
 
 func TestAReloadTakesUpNewTokens(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	t.write("network.json", oneLedger)
 	t.run("relay init network.json")

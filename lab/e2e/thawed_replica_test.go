@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/testkit/loopback"
 	"example.com/relay/lab/testkit/slow"
 )
 
@@ -107,11 +108,9 @@ func TestAReplicaThatThawsAfterItsSuccessorStartedLosesNothing(t *testing.T) {
 			c, err := b.net.Config("A/0")
 			b.check(err)
 			elsewhere := func(was string) string {
-				l, err := net.Listen("tcp", "127.0.0.1:0")
-				b.check(err)
-				defer l.Close()
-				b.rewrite(file("A/new"), was, l.Addr().String())
-				return l.Addr().String()
+				address := loopback.Address(b)
+				b.rewrite(file("A/new"), was, address)
+				return address
 			}
 			elsewhere(c.Admin.Listen)
 			name.point(elsewhere(c.Listen))

@@ -70,6 +70,7 @@ func TestTwoThievesKeysThatAreRevokedAtOnceBothStayRevoked(test *testing.T) {
 }
 
 func TestEntriesThatAreAddedAtOnceAreAllListed(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	t.run(`for n in 1 2 3 4 5 6; do relay keygen notary new$n --address 127.0.0.1:1 >new$n.json; done
 		for n in 1 2 3 4 5 6; do relay directory add new$n.json & done; wait`)
@@ -79,6 +80,7 @@ func TestEntriesThatAreAddedAtOnceAreAllListed(test *testing.T) {
 }
 
 func TestAnEntryFromABackupIsRefusedUntilItHasBothRevocations(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	stolen := []protocol.PrivateKey{t.node("A.a").Key, t.node("A.operator").Key}
 	t.run("relay keys change A.operator/node.toml --stolen 1h >1.json && relay directory add 1.json")
@@ -92,6 +94,7 @@ func TestAnEntryFromABackupIsRefusedUntilItHasBothRevocations(test *testing.T) {
 }
 
 func TestAReloadFailsIfTheNodeHasARivalOfItsFirmsEntry(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	t.run("relay keys change A.a/node.toml >1.json && relay directory add 1.json")
 	t.check(t.node("A.a").Remember(vfs.Default))
@@ -102,6 +105,7 @@ func TestAReloadFailsIfTheNodeHasARivalOfItsFirmsEntry(test *testing.T) {
 }
 
 func TestATheftRevokesEveryKeyInTheFileSinceTheEarliestTimeGiven(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	t.run("relay keys change A.a/node.toml && touch -t 202001010000 identities/* && relay keys change A.a/node.toml --stolen 1h >1.json")
 	t.wantRevoked("1.json", t.node("A.a").Held()[:2]...)
@@ -114,6 +118,7 @@ func TestATheftRevokesEveryKeyInTheFileSinceTheEarliestTimeGiven(test *testing.T
 
 // The thief had a replica's machine, and left a later entry in its data folder, with its own key as the operator's.
 func TestRevokingAKeySignsNothingThatItsThiefWrote(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	c, thiefs := t.node("A.a"), config.NewKey()
 	forged := directory.Edit(*c.Self().Firm, thiefs)
@@ -131,6 +136,7 @@ func TestRevokingAKeySignsNothingThatItsThiefWrote(test *testing.T) {
 }
 
 func TestAnEditIsSignedOrRefusedButNeverDropped(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	const edit = `sed -i.bak 's#%s#%s#' identities/%s.json`
 	t.run("relay keys sign N" + fromBackup + " >1.json && relay directory add 1.json")
@@ -168,6 +174,7 @@ func TestAMachineThatWasReplacedFromABackupJoinsByTheGuide(test *testing.T) {
 }
 
 func TestMendingAForkKeepsTheChangesOfANodeThatHasTheRivalToo(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	t.run("relay keys change A.a/node.toml >1.json && relay directory add 1.json")
 	c := t.node("A.a")
@@ -217,6 +224,7 @@ func TestMendingAForkKeepsTheSuccessorOfALostMachine(test *testing.T) {
 
 // A ledger's entry does not say whose a revoked key was, and here two nodes have had keys that the backup lacks.
 func TestAForkIsNotMendedByGuessingWhichMachineWasLost(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	t.run(`set -e
 		for node in A.a A.operator; do
@@ -233,6 +241,7 @@ func TestAForkIsNotMendedByGuessingWhichMachineWasLost(test *testing.T) {
 
 // The edit's serial is below the node's, and it revokes nothing, so it looks like any entry that the node has left behind.
 func TestAReloadFailsIfAnEditWasSignedFromAnOlderBackup(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	for range 2 {
 		t.run("cp directory.json stale.json && relay keys sign A >1.json && relay directory add 1.json")
@@ -274,6 +283,7 @@ func TestRevokingAnotherNodesKeysDoesNotEndADisputeWithTheLostKeyListed(test *te
 
 // Only the entry's note shows whose key the main copy has revoked, and so that the healthy replica is not in doubt.
 func TestRevokingOneNodesKeysDuringADisputeLocksNoOtherOut(test *testing.T) {
+	slow.Medium(test)
 	const now = "touch -t 202001010000 identities/* && "
 	t := newOffice(test)
 	for _, node := range []string{"A.a", "A.operator"} {
@@ -292,6 +302,7 @@ func TestRevokingOneNodesKeysDuringADisputeLocksNoOtherOut(test *testing.T) {
 
 // The backup revokes only a key that the main copy has revoked too, and its serial is the lower.
 func TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	t.run(`set -e
 		relay keys change N/node.toml --stolen 1h >1.json && touch -t 202001010000 identities/*
@@ -310,6 +321,7 @@ func TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended(test *testing.T) {
 
 // Both entries have one serial and revoke one key. The replica has heard the first, which lists the key that is lost.
 func TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	t.run("relay keys change A.operator/node.toml --stolen 1h >1.json && relay directory add 1.json && cp directory.json main.json")
 	t.check(t.node("A.a").Remember(vfs.Default))
@@ -331,6 +343,7 @@ func TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed(test *testing.T
 
 // The replica is reloaded once with the backup's file, by mistake. It never goes by that entry.
 func TestAReplacementThatWasGivenUpDoesNotTakeOverAtTheNextChange(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	t.run("relay keys change A.operator/node.toml >1.json && relay directory add 1.json && cp directory.json main.json")
 	t.check(t.node("A.a").Remember(vfs.Default))
@@ -347,6 +360,7 @@ func TestAReplacementThatWasGivenUpDoesNotTakeOverAtTheNextChange(test *testing.
 
 // Each copy replaces one replica, and then revokes the key of a different other node.
 func TestARevocationAfterTwoReplacementsDoesNotListTheLostKey(test *testing.T) {
+	slow.Medium(test)
 	const now = "touch -t 202001010000 identities/* old/identities/* && "
 	const replace = now + "relay keygen ledger A/a --address 127.0.0.1:1 --replace --folder "
 	const revoke = now + "relay keys change A.b/node.toml --stolen 1h --identities old/identities"
@@ -372,6 +386,7 @@ func TestARevocationAfterTwoReplacementsDoesNotListTheLostKey(test *testing.T) {
 
 // The replica's second successor is made from a backup and never used, so the entry lists a key that the first does not hold.
 func TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne(test *testing.T) {
+	slow.Medium(test)
 	const now = "touch -t 202001010000 identities/* old/identities/* && "
 	const replace = now + "relay keygen ledger A/a --address 127.0.0.1:1 --replace --folder "
 	const revoke = now + "relay keys change %s/node.toml --stolen 1h --identities old/identities >3.json && relay directory add 3.json"
@@ -388,6 +403,7 @@ func TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne(test *testing.T
 
 // Both copies have replaced the replica, so both have revoked the key in its first folder.
 func TestAFolderThatBothBranchesReplacedCannotSettleTheirDispute(test *testing.T) {
+	slow.Medium(test)
 	const now = "touch -t 202001010000 identities/* old/identities/* && "
 	const replace = now + "relay keygen ledger A/a --address 127.0.0.1:1 --replace --folder "
 	const revoke = now + "relay keys change %s/node.toml --stolen 1h --identities old/identities >3.json && relay directory add 3.json"
@@ -402,14 +418,17 @@ func TestAFolderThatBothBranchesReplacedCannotSettleTheirDispute(test *testing.T
 
 // Only the replica remembers the operator's first successor, which is lost. The second comes from a backup.
 func TestARevocationSettlesADisputeThatOnlyAnotherNodeShows(t *testing.T) {
+	slow.Medium(t)
 	settleADisputeByRevoking(t, " --config A.a/node.toml")
 }
 
 func TestARevocationSettlesADisputeWithoutTheOtherNodesSettings(t *testing.T) {
+	slow.Medium(t)
 	settleADisputeByRevoking(t, "")
 }
 
 func TestARefusalOverAMistakenFileHoldsUpNothing(test *testing.T) {
+	slow.Medium(test)
 	const now = "touch -t 202001010000 identities/* && "
 	const replace = "relay keygen operator A/operator --asset USD --replace --folder "
 	t := newOffice(test)
@@ -426,6 +445,7 @@ func TestARefusalOverAMistakenFileHoldsUpNothing(test *testing.T) {
 }
 
 func TestAnAddThatIsGivenANodeSeesASecondReplacementWithoutNotes(test *testing.T) {
+	slow.Medium(test)
 	const now = "touch -t 202001010000 identities/* && "
 	const replace = now + "relay keygen operator A/operator --asset USD --replace --folder "
 	t := newOffice(test)
@@ -442,6 +462,11 @@ func TestAnAddThatIsGivenANodeSeesASecondReplacementWithoutNotes(test *testing.T
 	e.Signature = identity.Sign(e.Statement())
 	t.check(config.WriteJSON(filepath.Join(t.dir, "3.json"), config.Entries{Format: config.Format, Directory: protocol.Directory{Entries: []protocol.Entry{*e}}}))
 	t.expect(1, "relay directory add 3.json --config A.a/node.toml", "contradicts")
+	const doubt = "do not show whether one was made from an old copy"
+	t.expect(1, "cp directory.json main.json && relay directory add 3.json", doubt)
+	t.run("cp old/directory.json . && relay directory add 3.json")
+	t.expect(1, "relay directory add 2.json", doubt)
+	t.run("cmp directory.json main.json") // Its revocations have not waited.
 	t.run(now + "relay keys change A.a/node.toml >4.json && relay directory add 4.json --config A.a/node.toml")
 }
 
@@ -462,6 +487,7 @@ func settleADisputeByRevoking(test *testing.T, flags string) {
 
 // The operator's key in use is the later of its two successors, but its revocation bears the earlier time.
 func TestABackdatedRevocationStillCountsAsTheLastReplacement(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	t.run("relay keygen operator A/operator --asset USD --replace --folder lost" + fromBackup + " >1.json")
 	t.run("relay keys change A.operator/node.toml --stolen 24h >2.json && relay directory add 2.json")
@@ -476,6 +502,7 @@ func TestABackdatedRevocationStillCountsAsTheLastReplacement(test *testing.T) {
 }
 
 func TestAFileThatWasGivenUpHoldsUpNoRoutineChange(test *testing.T) {
+	slow.Medium(test)
 	const now = "touch -t 202001010000 identities/* && "
 	t := newOffice(test)
 	t.run("relay keys change A.operator/node.toml --stolen 1h >1.json && relay directory add 1.json && cp directory.json main.json")
@@ -490,6 +517,7 @@ func TestAFileThatWasGivenUpHoldsUpNoRoutineChange(test *testing.T) {
 }
 
 func TestAnAddThroughALinkWaitsForItsTurnAtTheTarget(test *testing.T) {
+	slow.Medium(test)
 	t := newOffice(test)
 	t.run("relay keygen notary new --address 127.0.0.1:1 >new.json && ln -s ../directory.json new/link")
 	const add = "relay directory add new.json --directory new/link"

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 const twoFacedReceiptNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 4000, "skew_ms": 50, "down_ms": 0},
@@ -14,6 +16,7 @@ const twoFacedReceiptNetwork = `{"format": 1, "bounds": {"message_ms": 100, "com
 
 // A customer pays one cent to an account of its own, and edits the receipt.
 func TestVerifyRefusesAReceiptThatReadsAsAnotherPayment(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	t.write("one.json", twoFacedReceiptNetwork)
 	t.run("relay init one.json")

@@ -61,6 +61,7 @@ func TestAWaitingOrderIsListedAndOwnsItsKey(test *testing.T) {
 }
 
 func TestARepeatOfAQuoteWithADeadlineGetsItsFirstAnswer(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	t.upAlone()
 	var quotes [2]client.Quote
@@ -75,6 +76,7 @@ func TestARepeatOfAQuoteWithADeadlineGetsItsFirstAnswer(test *testing.T) {
 }
 
 func TestAWalletThatLacksACallDoesNotMakeAKeyFree(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	n, _ := t.upAlone()
 	api, token, err := n.API("kenya")
@@ -93,6 +95,7 @@ func TestAWalletThatLacksACallDoesNotMakeAKeyFree(test *testing.T) {
 }
 
 func TestAReturnOfNothingIsRefused(test *testing.T) {
+	slow.Medium(test)
 	t := newTerminal(test)
 	n, call := t.upAlone()
 	var original client.Payment

@@ -59,20 +59,10 @@ func TestWebhooksOutliveAFlippedBitOfTheirCursor(t *testing.T) {
 			t.check(n.WaitReady(t.Context()))
 			t.run("for i in $(seq 30); do relay pay A:1 A:2 1 --mode universal --memo after-$i >/dev/null || exit 1; done")
 
-			var missing []int
-			for range 100 {
-				time.Sleep(100 * time.Millisecond)
-				missing = nil
-				for i := 1; i <= 30; i++ {
-					if _, ok := told.Load(fmt.Sprint("after-", i)); !ok {
-						missing = append(missing, i)
-					}
-				}
-				if missing == nil {
-					return
-				}
+			for i := 1; i <= 30; i++ {
+				memo := fmt.Sprint("after-", i)
+				t.eventually("the endpoint to be told of "+memo, func() bool { _, ok := told.Load(memo); return ok })
 			}
-			t.Errorf("the endpoint was never told of the payments %v", missing)
 		})
 	}
 }

@@ -33,7 +33,7 @@ func TestAStartJustAboveCapacityRecovers(t *testing.T) {
 }
 
 func TestHonestPaymentsOutlastASiegeOfNewAccounts(t *testing.T) {
-	bugs.Open(t, 2420, bugs.Sometimes)
+	slow.Timed(t)
 	bench(t, "fresh", "")
 }
 

@@ -118,11 +118,18 @@ func balances(ctx context.Context, operator *config.Node, ledger string) string 
 		case <-ctx.Done():
 		case e := <-mesh.Urgent():
 			mesh.Handle(e, func(_ string, m any) {
-				if _, ok := m.(*protocol.Compare); ok {
-					return
-				}
-				for _, b := range m.(*protocol.Reply).Body.(*protocol.Balances).Accounts {
-					list = append(list, fmt.Sprintf("%s=%d", b.Account, b.Available))
+				switch m := m.(type) { // A link also brings the directory's gossip.
+				case link.Down:
+					list = []string{"no answer"}
+				case *protocol.Reply:
+					balances, ok := m.Body.(*protocol.Balances)
+					if !ok {
+						list = []string{fmt.Sprintf("the answer %+v", m)}
+						return
+					}
+					for _, b := range balances.Accounts {
+						list = append(list, fmt.Sprintf("%s=%d", b.Account, b.Available))
+					}
 				}
 			})
 		}

@@ -13,12 +13,16 @@ const pooledPrefix = "254"
 // A core is the reference core, with its calls recorded.
 type core struct {
 	*banks.Memory
-	at *provider
+	at     *provider
+	screen screen
 }
 
 func (c *core) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, error) {
 	answers, err := c.Memory.Do(ctx, calls)
 	for i, call := range calls {
+		if call.Do == banking.Screen {
+			answers[i] = c.screen.answer(call)
+		}
 		if call.Ticket = ""; call.Do != banking.LookUp {
 			c.at.note("core of %s: %+v -> %s%s", c.at.ledger, call, answers[i].State, answers[i].Refusal)
 		}

@@ -47,8 +47,8 @@ func (w *world) newProvider(ledger string) *provider {
 	secret, err := config.ReadSecret(secretFile)
 	w.check(err)
 	p.coreLine, p.endpointLine = &banks.Line{To: banking.Handler(p.core, secret)}, &banks.Line{To: p.endpoint}
-	settings := fmt.Sprintf("\n[bank]\nurl = '%s'\nsecret_file = '%s'\nprefixes = ['%s']\n\n[webhook]\nurl = '%s'\nsecret_file = '%[2]s'\n",
-		w.serve(p.coreLine), secretFile, pooledPrefix, w.serve(p.endpointLine))
+	settings := fmt.Sprintf("\n[bank]\nurl = '%s'\nsecret_file = '%s'\nprefixes = ['%s']\nscreen = %t\n\n[webhook]\nurl = '%s'\nsecret_file = '%[2]s'\n",
+		w.serve(p.coreLine), secretFile, pooledPrefix, w.screens, w.serve(p.endpointLine))
 	for _, node := range pair(local.Wallet(ledger)) {
 		text, err := os.ReadFile(w.net.Path(node, local.ConfigFile))
 		w.check(err)

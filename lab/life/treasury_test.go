@@ -29,6 +29,8 @@ const (
 	treasury = connector + client.TreasurySuffix
 	customer = "ada"
 	deskKey  = "the desk's own token"
+
+	customersCash = 1_000_000
 )
 
 func TestATreasurersLife(t *testing.T) {
@@ -52,6 +54,7 @@ type dealing struct {
 	barred  string // Why it must not go through the connector.
 	chapter int
 	told    client.Payment
+	turn    sync.Mutex // Held while it is being sent.
 }
 
 func (d *dealing) String() string {
@@ -70,6 +73,10 @@ type firms struct {
 	orders   map[*provider][]string // Each operator's freezes and unfreezes, as commands.
 	cutOffs  map[*provider]cutOff   // The last audit's, unless a restore has come since.
 	first    map[string]int64       // What each address began with.
+	staff    map[*provider]*staff
+	slips    []slip
+	unserved *provider // Whose wallet the connector refuses today.
+	held     *provider // On whose ledger it is frozen all day.
 }
 
 type cutOff struct {
@@ -78,10 +85,15 @@ type cutOff struct {
 }
 
 func liveAsTreasurer(t *testing.T, seed uint64) {
-	f := &firms{world: newWorld(t, seed), orders: map[*provider][]string{}, cutOffs: map[*provider]cutOff{}, first: map[string]int64{}}
+	f := &firms{world: newWorld(t, seed), orders: map[*provider][]string{}, cutOffs: map[*provider]cutOff{}, first: map[string]int64{}, staff: map[*provider]*staff{}}
 	// The rival is dearer, so that a payment goes through it only for a reason.
-	f.spec = strings.Replace(spec, `"connectors": [`, fmt.Sprintf(`"connectors": [{"id": %q, "trust": "all", "accounts": {"A": %[2]d, "B": %[2]d},
-		"pairs": [{"from": "A", "to": "B", "rate": [1, 1], "fee": 9}, {"from": "B", "to": "A", "rate": [1, 1], "fee": 9}]},`, rival, connectorsCash), 1)
+	f.spec = strings.Replace(spec, `"connectors": [`, fmt.Sprintf(`"connectors": [{"id": %q, "trust": "all", "accounts": {"A": %[2]d, "B": %[2]d, %[3]q: %[2]d},
+		"pairs": [{"from": "A", "to": "B", "rate": [1, 1], "fee": 9}, {"from": "B", "to": "A", "rate": [1, 1], "fee": 9},
+			{"from": "A", "to": %[3]q, "rate": [1, 1]}, {"from": "B", "to": %[3]q, "rate": [1, 1]}]},
+		{"id": "T", "trust": "all", "accounts": {"A": %[2]d, "B": %[2]d, %[3]q: %[2]d},
+		"pairs": [{"from": %[3]q, "to": "A", "rate": [1, 1]}, {"from": %[3]q, "to": "B", "rate": [1, 1]}]},`, rival, connectorsCash, transit), 1)
+	f.spec = strings.Replace(f.spec, `"ledgers": [`, fmt.Sprintf(`"ledgers": [{"id": %q, "asset": "EUR", "scale": 0, "replicas": 1, "customers": 1, "balance": 0, "trust": "all"},`, transit), 1)
+	f.screens = true
 	var all sync.WaitGroup
 	all.Go(func() {
 		defer f.end()
@@ -90,8 +102,15 @@ func liveAsTreasurer(t *testing.T, seed uint64) {
 		story := rand.New(rand.NewPCG(seed, 0))
 		for range *restores {
 			doomed := pick(story, f.providers)
+			f.stopServing(pick(story, f.providers))
 			f.day(f.ordinary)
+			f.stopServing(nil)
+			// The backup has the connector frozen, so the restore must put back what it has carried since on an account that is.
+			f.order(doomed, "freeze", "backup")
+			f.held = doomed
 			f.day(func(c *plan) { c.backUp(doomed); f.ordinary(c) })
+			f.order(doomed, "unfreeze", "backup-ends")
+			f.held = nil
 			f.day(f.ordinary)
 			f.day(func(c *plan) { c.lost = doomed; f.deal(c); f.disaster(c, doomed) })
 			doomed.backup = nil
@@ -111,14 +130,13 @@ func (f *firms) setUp() {
 	settings := ""
 	for _, p := range f.providers {
 		f.operate("accounts open %s:%s %[1]s:%[3]s", p.ledger, customer, treasury)
-		f.operate("deposit %s:%s 1000000 --key first", p.ledger, customer)
-		f.do("identifying", func(ctx context.Context) error {
-			return p.office.Identify(ctx, client.Originator{Account: p.ledger + ":" + customer, Parties: verified})
-		})
+		f.staff[p] = new(staff)
+		f.setRules(p)
 		f.welcome(p)
 		settings += fmt.Sprintf("\n[connector.treasury.%s]\ntoken_file = '%s/%[1]s.token'\n", p.ledger, f.dir)
 		maps.Copy(f.first, f.trialBalance(p, time.Time{}))
 	}
+	together(f.world, f.providers, f.refuseTransit)
 	for _, node := range pair(connector) {
 		text, err := os.ReadFile(f.net.Path(node, local.ConfigFile))
 		f.check(err)
@@ -129,10 +147,11 @@ func (f *firms) setUp() {
 
 const verified = `{"originator":{"name":"Ada"}}`
 
-// welcome is what a provider does for its two customers at first, and after a restore.
+// welcome is what a provider does for its customers and its staff at first, and after a restore.
 func (f *firms) welcome(p *provider) {
 	f.do("choosing", func(ctx context.Context) error { return p.office.SetAutoAccept(ctx, p.ledger+":"+customer, true) })
 	f.write(p.ledger+".token", get(f.world, "a token", func(ctx context.Context) (string, error) { return p.office.Token(ctx, p.ledger+":"+treasury) }))
+	f.hire(p)
 }
 
 func (f *firms) day(draw func(*plan)) {
@@ -140,11 +159,14 @@ func (f *firms) day(draw func(*plan)) {
 	f.note("CHAPTER %d", f.chapter)
 	c := &plan{world: f.world, Rand: rand.New(rand.NewPCG(f.seed, uint64(f.chapter)))}
 	draw(c)
+	f.tempt(c)
 	if together(f.world, c.acts, call); c.lost != nil { // Either era may have answered what was under way.
 		f.repeat(c.lost, f.dealings)
+		together(f.world, only(f.slips, func(s slip) bool { return s.at == c.lost && s.at.inWindow(s.chapter) }), f.deposit)
 		c.lost.settleBreaks()
 	}
 	f.audit()
+	f.checkRules()
 	f.stopIfBreached()
 }
 
@@ -191,10 +213,13 @@ func (f *firms) ordinary(c *plan) {
 
 	// While the connector is frozen or struck off, nothing new goes through it, and what it has in hand still settles.
 	p := pick(c.Rand, f.providers)
+	if p == f.held {
+		p = f.other(p)
+	}
 	inward, outward := f.dealing(c, "remittance", f.other(p), customer, p, customer), f.dealing(c, "remittance", p, customer, f.other(p), customer)
 	flight := client.Transfer{Key: client.NewKey(), To: p.ledger + ":" + customer, Amount: 1}
 	c.sometime(func() {
-		f.order(p, "freeze")
+		f.order(p, "freeze", "order")
 		inward.barred = "it was frozen"
 		f.send(inward, false)
 		if _, refusal := atDesk(f, func(ctx context.Context, desk *client.Desk) (any, error) {
@@ -202,7 +227,7 @@ func (f *firms) ordinary(c *plan) {
 		}); refusal == nil || refusal.Code != "frozen" {
 			f.breach("a transfer out of the frozen account on %s gets %v", p.ledger, refusal)
 		}
-		f.order(p, "unfreeze")
+		f.order(p, "unfreeze", "order")
 		f.list(p, client.List{Refuse: []string{connector}})
 		outward.barred = "its provider had refused that"
 		f.send(outward, false)
@@ -210,8 +235,8 @@ func (f *firms) ordinary(c *plan) {
 	})
 }
 
-func (f *firms) order(p *provider, act string) {
-	command := fmt.Sprintf("book %s %s:%s --key order-%d --reason regulator", act, p.ledger, connector, f.chapter)
+func (f *firms) order(p *provider, act, name string) {
+	command := fmt.Sprintf("book %s %s:%s --key %s-%d --reason regulator", act, p.ledger, connector, name, f.chapter)
 	f.orders[p] = append(f.orders[p], command)
 	f.operate("%s", command)
 }
@@ -222,7 +247,8 @@ func (f *firms) list(p *provider, l client.List) {
 
 // disaster adds what the guides ask of an operator, a compliance officer and a treasurer to what they ask of a provider.
 func (f *firms) disaster(c *plan, p *provider) {
-	earlier := only(f.dealings, func(d *dealing) bool { return d.chapter < f.chapter })
+	// A payout that was made just before the disaster leaves a break until it is repeated, so the treasurer cannot wait for the day's end.
+	latest := only(f.dealings, func(d *dealing) bool { return d.chapter < f.chapter || d.payout() })
 	delete(f.cutOffs, p)
 	f.restores = append(f.restores, f.chapter)
 	c.restore(p)
@@ -237,7 +263,7 @@ func (f *firms) disaster(c *plan, p *provider) {
 		}
 		f.list(p, client.List{})
 		f.welcome(p)
-		f.repeat(p, earlier)
+		f.repeat(p, latest)
 	}
 }
 
@@ -260,14 +286,10 @@ func atDesk[T any](f *firms, do func(context.Context, *client.Desk) (T, error)) 
 }
 
 func (f *firms) send(d *dealing, mayBeForgotten bool) {
+	d.turn.Lock()
+	defer d.turn.Unlock()
 	var p client.Payment
 	var refusal *client.Error
-	ended := func(p client.Payment, err error) (client.Payment, error) {
-		if err == nil && !p.State.Final() {
-			err = errors.New("it is pending")
-		}
-		return p, err
-	}
 	switch {
 	case d.payout():
 		payout := client.Payout{Key: d.Key, From: d.at.ledger, To: strings.TrimSuffix(d.Receiver, client.TreasurySuffix), Amount: d.Amount, MaxCost: d.MaxCost, Mode: d.Mode, Reference: d.Memo}
@@ -289,6 +311,11 @@ func (f *firms) send(d *dealing, mayBeForgotten bool) {
 	first := d.told.State != client.Paid
 	if d.told = p; d.carried() && d.barred != "" && first {
 		f.breach("%v went through the connector, though %s", d, d.barred)
+	} else if d.carried() && f.held != nil && f.held != d.at && first {
+		f.breach("%v was paid out by the connector, which is frozen there", d)
+	}
+	if first && p.State == client.Paid {
+		f.checkRoute(d)
 	}
 }
 
@@ -304,7 +331,7 @@ func (f *firms) trialBalance(p *provider, at time.Time) map[string]int64 {
 			balances[row["account"]] = f.number(row["balance"])
 		}
 	}
-	if n := len(rows); rows[n-1]["line"] != "issued" || f.number(rows[n-1]["balance"]) != 3*issued+2*connectorsCash || rows[n-2]["balance"] != rows[n-1]["balance"] {
+	if n := len(rows); rows[n-1]["line"] != "issued" || f.number(rows[n-1]["balance"]) != 3*(issued+connectorsCash+customersCash) || rows[n-2]["balance"] != rows[n-1]["balance"] {
 		f.breach("the trial balance of %s ends with %v", p.ledger, rows[n-2:])
 	}
 	return balances
@@ -312,6 +339,10 @@ func (f *firms) trialBalance(p *provider, at time.Time) map[string]int64 {
 
 func (f *firms) audit() {
 	want, trades := maps.Clone(f.first), map[string]bool{}
+	for _, s := range f.slips {
+		want[s.at.ledger+":"+customer] += s.Amount
+		want[s.at.ledger+":"+client.Float] -= s.Amount
+	}
 	for _, d := range only(f.dealings, func(d *dealing) bool { return d.told.State == client.Paid }) {
 		payer := strings.TrimSuffix(d.Sender, client.TreasurySuffix)
 		for i, hop := range d.told.Hops {

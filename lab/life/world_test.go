@@ -47,6 +47,7 @@ type world struct {
 	end          context.CancelFunc
 	seed         uint64
 	spec         string // The usual one if it is empty.
+	screens      bool   // Whether the cores are shown every payment, and all cash.
 	dir, program string
 	record       *log.Logger
 	net          *local.Network

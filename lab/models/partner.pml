@@ -3,6 +3,7 @@
  *
  * An escrow with the short gap is safe while the waiting node watches its ledger, or is not ready: a node that is not ready
  * counts as down, and the gap allows for the loss of one node only. The link between the two may end at any time, unnoticed.
+ * An escrow with the gap of a lone node needs no partner, and gap.pml has that one. An active node always takes one of the two kinds.
  */
 #define DOWN 0
 #define WAITING 1
@@ -24,9 +25,9 @@ byte asked[2], told[2];
 #define READY(n) (role[n] == WAITING && heard[n])
 #endif
 #ifdef NO_GATE
-#define MAY_FORWARD(n) true
+#define MAY_SHORTEN(n) true
 #else
-#define MAY_FORWARD(n) covered[n]
+#define MAY_SHORTEN(n) covered[n]
 #endif
 #define SAFE(n) (!held[n] || !READY(1 - n) || watches[1 - n])
 
@@ -59,7 +60,7 @@ end:
 	:: d_step { role[n] == WAITING && told[n] ->
 		heard[n] = true; watches[n] = watches[n] || told[n] == 2; covered[n] = covered[n] || told[n] == 2; told[n] = 0 }
 
-	:: d_step { role[n] == ACTIVE && listed[n] && MAY_FORWARD(n) -> held[n] = true }
+	:: d_step { role[n] == ACTIVE && listed[n] && MAY_SHORTEN(n) -> held[n] = true }
 	:: d_step { held[n] -> held[n] = false }
 	:: assert(SAFE(n))
 	od

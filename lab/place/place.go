@@ -26,8 +26,8 @@ type Machine struct {
 	Load  float64 // Its share of all, by the estimate.
 }
 
-// Deal gives out the heaviest nodes first, each to the machine with the least load that suits it. It keeps apart a ledger's
-// replicas, a firm's two nodes, and notaries that somebody trusts together. The first third has at most f of such notaries.
+// Deal gives out the heaviest nodes first, each to the machine with the least load that suits it. No third has two of a ledger's
+// replicas or of a firm's nodes. It keeps apart notaries that somebody trusts together. The first third has at most f of such notaries.
 func Deal(w *workload.Workload, hosts []string) ([]*Machine, error) {
 	if sorted := slices.Sorted(slices.Values(hosts)); len(hosts) < Thirds || sorted[0] == "" || len(slices.Compact(sorted)) < len(hosts) {
 		return nil, errors.New("name at least three hosts, each once")
@@ -92,7 +92,9 @@ func (d *dealer) clashes(n local.Node, machines []*Machine) map[*Machine]int {
 			shun(func(m *Machine) bool { return m.Third == 0 && inFirst >= trust.F })
 		}
 	default:
-		clashes[d.placed[n.Partner]]++ // A standby is the lighter, and so comes later.
+		if partner := d.placed[n.Partner]; partner != nil { // A standby is the lighter, and so comes later.
+			shun(func(m *Machine) bool { return m.Third == partner.Third })
+		}
 	}
 	return clashes
 }

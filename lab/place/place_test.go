@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload/generate"
 )
 
 func TestNoMachineNorTheFirstThirdHasWhatANationCannotDoWithout(t *testing.T) {
+	slow.Medium(t)
 	w, _, err := generate.Find("lost-machines").Make(generate.Options{Seed: 1, On: "national", Outside: true, Rate: 10_000_000, Seconds: 10})
 	if err != nil {
 		t.Fatal(err)
@@ -33,8 +35,8 @@ func TestNoMachineNorTheFirstThirdHasWhatANationCannotDoWithout(t *testing.T) {
 		}
 	}
 	for _, n := range w.Network.Nodes() {
-		if at[n.Name] == nil || at[n.Name] == at[n.Partner] || n.Role == config.Replica && thirds[n.Ledger] != 1<<Thirds-1 {
-			t.Errorf("%s is nowhere, or is beside its partner or another replica", n.Name)
+		if at[n.Name] == nil || n.Partner != "" && at[n.Name].Third == at[n.Partner].Third || n.Role == config.Replica && thirds[n.Ledger] != 1<<Thirds-1 {
+			t.Errorf("%s is nowhere, or shares a third with its partner or another replica", n.Name)
 		}
 	}
 	for name, trust := range w.Network.Trust {

@@ -1,6 +1,6 @@
 // Release builds the archives of a release. The same commit and Go toolchain give the same bytes, on any machine.
 //
-//	go run ./lab/release v1.0.0 [FOLDER]
+//	go run ./lab/release v4.3 [FOLDER]
 package main
 
 import (
@@ -31,7 +31,7 @@ func main() {
 	log.SetFlags(0)
 	args := append(os.Args[1:], "out/release")
 	if len(args) < 2 || len(args) > 3 || !regexp.MustCompile(`^v\d[\w.+-]*$`).MatchString(args[0]) {
-		log.Fatal("usage, from the top of the tree: go run ./lab/release VERSION [FOLDER], with a version such as v1.0.0")
+		log.Fatal("usage, from the top of the tree: go run ./lab/release VERSION [FOLDER], with a version such as v4.3")
 	}
 	if err := release(".", args[0], args[1], platforms); err != nil {
 		log.Fatal(err)
@@ -67,11 +67,8 @@ func release(tree, version, out string, platforms []platform) error {
 }
 
 func commonFiles(tree string) (files contents, err error) {
-	files = contents{}
-	for _, name := range []string{"README.md", "CHANGELOG.md", "LICENSE", "deploy/relay@.service", "deploy/alerts.yml"} {
-		if files[name], err = os.ReadFile(filepath.Join(tree, name)); err != nil {
-			return nil, err
-		}
+	if files, err = manual(os.DirFS(tree)); err != nil {
+		return nil, err
 	}
 	for _, shell := range []string{"bash", "fish", "zsh"} {
 		if files["completions/relay."+shell], err = (platform{}).goTool(tree, "run", "./cmd/relay", "completion", shell); err != nil {

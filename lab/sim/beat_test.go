@@ -7,6 +7,7 @@ import (
 )
 
 func TestEveryPromiseHoldsAtTheLongestBeat(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	seeds := uint64(6)
 	if slow.Wanted() {

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 )
 
 // Its only connector hangs just after it has agreed, so its first attempt is called off.
 func TestAnOrderBetweenAttemptsOutlastsItsWalletsRestart(t *testing.T) {
+	slow.Medium(t)
 	for _, alsoOut := range []string{"N0", "C/wallet", "C/0"} {
 		retried := false
 		for hangs := ms; hangs < 12*ms; hangs += ms {

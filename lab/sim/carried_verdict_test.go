@@ -7,12 +7,14 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
 
 // One ledger of three hears the verdict, and no notary is heard from again. The connectors may have lost their memory since.
 func TestAVerdictThatReachedOneHopSettlesThemAll(t *testing.T) {
+	slow.Medium(t)
 	for action, outcome := range map[workload.Action]string{workload.Accept: "paid", workload.Decline: "refunded"} {
 		for _, told := range []string{"A", "B", "C"} {
 			for _, forgetful := range []bool{false, true} {

@@ -7,7 +7,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
@@ -103,7 +102,7 @@ func TestASlowReaderCannotFrameTheOneBefore(t *testing.T) {
 
 // The wallet keeps to its credits here, so too little dust gets through for the ledger to refuse more.
 func TestAUniversalPaymentGoesRoundASlowReaderThatHasDustWaiting(t *testing.T) {
-	bugs.Open(t, 3760, bugs.Always)
+	slow.Medium(t)
 	s := newStory(t, lines(t, `ledger A replicas=1
 		ledger B replicas=1
 		ledger C replicas=1

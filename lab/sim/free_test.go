@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 // Each script has a customer try to get connectors' money locked without locking its own.
 func TestACustomerLocksNothingForFree(t *testing.T) {
+	slow.Medium(t)
 	const orders = 20
 	each := func(format string) (script string) {
 		for i := range orders {

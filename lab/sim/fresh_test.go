@@ -7,7 +7,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 )
@@ -19,7 +18,6 @@ func TestAGriefersNewAccountsDoNotHaveMerchantsPaymentsRefusedAsASurge(t *testin
 }
 
 func TestASiegeThatBeginsCostsOtherCorridorsNothing(t *testing.T) {
-	bugs.Open(t, 2140, bugs.Always)
 	slow.Heavy(t)
 	for seed := range uint64(5) {
 		siegeOfNewAccounts(t, 1+seed, 100)

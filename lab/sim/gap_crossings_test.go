@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -23,6 +24,7 @@ type crossingCase struct {
 // TestTheGapCoversDelaysThatAreWithinTheBounds has A's wallet pay itself on B, through c, with exactly the gap that c lists.
 // It claims just before the outgoing escrow expires. Promise 2 says that c is then paid.
 func TestTheGapCoversDelaysThatAreWithinTheBounds(t *testing.T) {
+	slow.Medium(t)
 	keygen := protocol.Bounds{Message: 250 * ms, Commit: 500 * ms, Failover: 1500 * ms, Skew: 100 * ms} // As `relay keygen ledger` writes them.
 	remote := protocol.Bounds{Message: 1000 * ms, Commit: 250 * ms, Failover: 1500 * ms, Skew: 50 * ms}
 	for _, test := range []struct {
@@ -42,6 +44,7 @@ func TestTheGapCoversDelaysThatAreWithinTheBounds(t *testing.T) {
 
 // TestTheGapCoversEveryDelayAtItsBound has all three faults at once. A ledger of one replica fails over by restarting, so its link must be made anew.
 func TestTheGapCoversEveryDelayAtItsBound(t *testing.T) {
+	slow.Medium(t)
 	for _, bounds := range []protocol.Bounds{
 		{Message: 100 * ms, Commit: 250 * ms, Failover: 1500 * ms, Skew: 50 * ms},
 		{Message: 900 * ms, Commit: 250 * ms, Failover: 1500 * ms},

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -39,6 +40,7 @@ func (c *sleepyChain) quote(t *testing.T, firm time.Duration) (q client.Quote) {
 }
 
 func TestAQuoteThroughSleepingConnectorsCanBeFirm(t *testing.T) {
+	slow.Medium(t)
 	for _, fault := range []string{"", "kill", "pause"} {
 		c, cost := newSleepyChain(t), int64(104)
 		c.reprice(1, time.Minute, cheapRoute...)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestSeedsBeyondTheHorizon(t *testing.T) {
+	slow.Medium(t)
 	seeds, counts := uint64(5), map[string]int{}
 	wanted := []string{"replicas that have archived", "restores"}
 	if slow.Wanted() {

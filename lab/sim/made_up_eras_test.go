@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 func TestALedgerCannotHaveAnothersWalletReadItsHistoryAgainAndAgain(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	s := newStory(t, lines(t, "ledger A\nledger B\nconnector c0 on=(A,B)"))
 	defer s.close()

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestAnOrderThatNeedsApprovalAfterAllWaitsForItsLastLedger(t *testing.T) {
+	slow.Medium(t)
 	for _, mode := range bothModes {
 		for after := time.Duration(0); after < 30*ms; after += 3 * ms {
 			s := newStory(t, lines(t, "ledger A replicas=1\nledger B replicas=1\nconnector c on=(A,B)"))

@@ -18,15 +18,18 @@ import (
 // A notary lacks a few pieces of pages, and each link to it carries 600 kbit/s.
 // It is given twice the time that one link needs for them.
 func TestANotarysSnapshotCrossesASlowLine(t *testing.T) {
+	slow.Medium(t)
 	snapshotLine{bytesPerSecond: 75_000, pieces: 3}.restore(t, 2)
 }
 
 // The first tries are given up before any piece has come.
 func TestANotarysSnapshotCrossesAModem(t *testing.T) {
+	slow.Medium(t)
 	snapshotLine{bytesPerSecond: 7_000, pieces: 8}.restore(t, 2)
 }
 
 func TestANotarysSnapshotOutlivesLostPieces(t *testing.T) {
+	slow.Medium(t)
 	sent := 0
 	snapshotLine{bytesPerSecond: 75_000, pieces: 8, meddle: func(_ int, p *statesync.Piece) time.Duration {
 		if len(p.Data) > 0 && p.Page != 0 {

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // The connector's link with the outgoing ledger's leader is cut, and it is paused for less than its downtime.
 // The leader seeks it three times meanwhile, and gives up. Both followers could relay.
 func TestAConnectorIsFoundThoughItWasPausedWhileItWasSought(t *testing.T) {
+	slow.Medium(t)
 	for i := range 12 { // The directory's gossip, every 10 s, may happen to save it.
 		form, idle := []string{"only the cut", "only the pause", "both"}[i%3], time.Duration(1+i/3*3)*time.Second
 		t.Run(form+" after "+idle.String(), func(t *testing.T) {

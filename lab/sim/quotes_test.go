@@ -69,6 +69,7 @@ func (s *story) quote(o client.Order) (q client.Quote, refusal *client.Error) {
 
 // Each order is placed when the one before has ended, and meets whatever that has left of the connectors' money and records.
 func TestOnAnIdleNetworkWhatIsQuotedCanBePaid(t *testing.T) {
+	slow.Medium(t)
 	networks := uint64(12)
 	if slow.Wanted() {
 		networks = 300

@@ -3,9 +3,12 @@ package sim
 import (
 	"io"
 	"testing"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestRemittancesKeepThePromisesThroughFaultsAndRestores(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for name, run := range map[string]func(uint64, io.Writer) Result{"faults": Run, "restores": RunRestore} {
 		fees := 0

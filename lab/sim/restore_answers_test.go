@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 )
 
@@ -25,10 +26,12 @@ func TestAnOrderThatWasRefundedIsStillRefundedAfterARestore(t *testing.T) {
 }
 
 func TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy(t *testing.T) {
+	slow.Medium(t)
 	orderInAnOutage(t, func(d *disaster) { d.named["A/0"].kill(kept) }, func(d *disaster) { d.named["A/0"].start() })
 }
 
 func TestAnOrderWhoseDeadlinePassesWhileItsLedgerIsPausedIsNotCalledBusy(t *testing.T) {
+	slow.Medium(t)
 	orderInAnOutage(t, func(d *disaster) { d.named["A/0"].pause() }, func(d *disaster) { d.named["A/0"].resume() })
 }
 
@@ -56,6 +59,7 @@ func orderInAnOutage(t *testing.T, begin, end func(*disaster)) {
 
 // The connector's slot on the next ledger still has the refund of the lost attempt.
 func TestARepeatOfAForgottenOrderIsNotToldThatItsKeyIsAnothers(t *testing.T) {
+	slow.Medium(t)
 	for left := 500 * ms; left < 6*time.Second; left += 500 * ms {
 		rehearse(t, func(d *disaster) {
 			o := d.send(time.Second, client.Atomic, workload.Decline, 20*time.Second)
@@ -89,6 +93,7 @@ func TestARefundedOrderWhoseKeyIsAheadIsStillRefundedAfterARestore(t *testing.T)
 
 // The order has time left when it is repeated, and its receiver would now accept. The rival connector keeps the ledger shut for a while.
 func TestARefundedOrderWithASurvivingHopIsNotPaidAfterARestore(t *testing.T) {
+	slow.Medium(t)
 	for _, mode := range bothModes {
 		for name, meanwhile := range map[string]func(d *disaster, repeat func()){
 			"the repeat comes once the ledger is open": func(d *disaster, repeat func()) { d.at(15*time.Second, repeat) },

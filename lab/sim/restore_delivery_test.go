@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -42,6 +43,7 @@ func wantUndelivered(t *testing.T, d *disaster) {
 }
 
 func TestTheSendersWalletListsAPaymentThatHasNotArrived(t *testing.T) {
+	slow.Medium(t)
 	for _, c := range []struct {
 		name, cheat, lost string
 		alter             func(*protocol.Request, *protocol.Reinstate)

@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -20,6 +21,7 @@ func (d *disaster) doubts(ledger string) []protocol.Break {
 
 // One offer is declined after the backup. Another is still open, and keeps its connector from finishing before that goes silent.
 func TestAConnectorThatHasReportedAndGoneSilentKeepsNoEscrowLockedPastAWaiver(t *testing.T) {
+	slow.Medium(t)
 	attack(t, func(d *disaster) {
 		declined := d.send(time.Second, client.Universal, workload.Decline, time.Minute)
 		declined.Receiver = "B:1"
@@ -63,6 +65,7 @@ func TestAClaimOfAnEscrowInDoubtDoesNotKeepItsConnectorOutOfUniversalMode(t *tes
 
 // Every copy of the signature is destroyed, so the earlier hops are refunded. The receiver's operator is told, and pays from its suspense account.
 func TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce(t *testing.T) {
+	slow.Medium(t)
 	for _, loss := range [][2]string{{"AB", "B"}, {"ABC", "BC"}, {"ABCD", "CD"}, {"ABC", "AC"}} {
 		for _, outage := range []time.Duration{flightDeadline + time.Second, time.Minute} {
 			last := loss[0][len(loss[0])-1:]
@@ -161,6 +164,7 @@ func TestAPaymentThatAConnectorHidesIsChargedOnceWhenItIsRepeated(t *testing.T) 
 
 // The ledger and its wallet lose all that they have had since the backup. Only the sender's receipt, if it has kept that, can show how the payment ended.
 func TestAPaidPaymentWithinOneLedgerIsListedAfterARestoreAndPaidAtMostOnce(t *testing.T) {
+	slow.Medium(t)
 	for _, kept := range []bool{true, false} {
 		restoreLocalOffer(t, workload.Accept, 2500*ms, func(d *disaster) {
 			d.forgetAll(4500 * ms)
@@ -218,6 +222,7 @@ func TestAnOrderThatIsDismissedWhileItsKeyIsInDoubtEndsOnceItsConnectorReports(t
 
 // The lost attempt is handed back with time left for another. The audit's operator pays the listed one, whose receiver was told that it was paid.
 func TestNoFurtherAttemptFollowsOneThatIsListedInDoubt(t *testing.T) {
+	slow.Medium(t)
 	for _, outage := range []time.Duration{time.Second, 10 * time.Second, 30 * time.Second} {
 		for _, left := range []time.Duration{8 * time.Second, 20 * time.Second} {
 			attack(t, func(d *disaster) {

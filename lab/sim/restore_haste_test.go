@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -94,6 +95,7 @@ func TestAWalletThatRestartsSeeksTheSignatureOfALostFirstHopAgain(t *testing.T) 
 }
 
 func TestASilentReceiversWalletKeepsNoEscrowLockedPastAWaiver(t *testing.T) {
+	slow.Medium(t)
 	attack(t, func(d *disaster) {
 		d.send(time.Second, client.Universal, workload.Decline, time.Minute).Receiver = "B:1"
 		d.lose("A", 1500*ms, 4*time.Second, time.Second)

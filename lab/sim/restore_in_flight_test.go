@@ -130,11 +130,13 @@ func TestAConnectorListsWhatItKeepsThoughItsOwnLedgersLostNothing(t *testing.T) 
 
 // The receiver hears that it is paid before the signature has reached a ledger that survives, and the connectors forget it.
 func TestAReceiverThatWasToldOfAPaymentKeepsItWhileAnyHopIsLeft(t *testing.T) {
+	slow.Medium(t)
 	wantToldPaymentsKept(t, func(*disaster) {})
 }
 
 // The wallet does nothing more from the moment of the loss, but what it has sent arrives.
 func TestAReceiverKeepsAPaymentThoughItsWalletDiesWithItsLedger(t *testing.T) {
+	slow.Medium(t)
 	wantToldPaymentsKept(t, func(d *disaster) {
 		w := d.walletFor(d.orders[0].Receiver)
 		w.pause()
@@ -170,6 +172,7 @@ func TestAUniversalPaymentIsPaidOnEveryHopHoweverLongItsMiddleLedgersAreDown(t *
 }
 
 func TestAnOriginThatLacksItsSpareAsksForAnother(t *testing.T) {
+	slow.Medium(t)
 	for _, away := range [][2]time.Duration{{1550 * ms, 2500 * ms}, {1700 * ms, 1800 * ms}, {1550 * ms, 8 * time.Second}} {
 		for _, lost := range []string{"BC", "BCD"} {
 			t.Run(fmt.Sprint(away, lost), func(t *testing.T) {

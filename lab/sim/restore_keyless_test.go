@@ -102,6 +102,7 @@ func (d *disaster) staysShut(t *testing.T, o *order) {
 
 // The later hops are held when the connectors report, and the receiver accepts after that.
 func TestAKeyWhosePaymentIsInFlightWithNoStubDoesNotPayAgain(t *testing.T) {
+	slow.Medium(t)
 	forEachLackOfStubs(t, func(t *testing.T, d *disaster, mode client.Mode) {
 		o := d.send(time.Second, mode, workload.Accept, 5*time.Minute)
 		o.wait = 15 * time.Second
@@ -129,6 +130,7 @@ func TestALedgerOpensWhenAPaymentWithNoStubEndsUnpaid(t *testing.T) {
 
 // Only c1's payout is left, and c1 does not trade on A. B's operator opens B.
 func TestAKeyWhoseOnlyHopIsFarAwayWithNoStubDoesNotPayAgain(t *testing.T) {
+	slow.Medium(t)
 	forEachLackOfStubs(t, func(t *testing.T, d *disaster, mode client.Mode) {
 		o := d.send(time.Second, mode, workload.Accept, 5*time.Minute)
 		d.lose("A", 0, 6*time.Second, time.Second)
@@ -220,8 +222,8 @@ func TestAKeyWhoseConnectorsLockedEarlyWithNoStubDoesNotPayAgain(t *testing.T) {
 	for how, arrange := range withoutStubs {
 		t.Run(how, func(t *testing.T) {
 			attack(t, func(d *disaster) {
-				d.spec.sync = 100 * ms
-				for range 4 { // Until the wallet has learned that commits are slow.
+				d.spec.sync = 120 * ms // The quickest takes a quarter of that, and a commit of under 30 ms counts as nothing.
+				for range 4 {          // Until the wallet has learned that commits are slow.
 					d.send(0, client.Atomic, workload.Accept, 20*time.Second).Receiver = "C:2"
 					d.runUntil(d.now.Add(25 * time.Second))
 				}
@@ -248,6 +250,7 @@ func TestAKeyWhoseConnectorsLockedEarlyWithNoStubDoesNotPayAgain(t *testing.T) {
 // The receiver is paid, and the hop before is in a second ledger's backup. Its payer must not be left to speak for the key:
 // it never learns that the stub is unread, or takes its own break back when the earlier hops expire.
 func TestAKeyDoesNotPayAgainIfItsLastPayoutFollowsAFrozenHop(t *testing.T) {
+	slow.Medium(t)
 	for how, ledgers := range map[string]string{"a stub that its origin cannot open": "ABC", "before the upgrade": "ABCDE"} {
 		t.Run(how, func(t *testing.T) {
 			flight{ledgers: ledgers, answer: 600 * ms}.play(t, func(d *disaster) {

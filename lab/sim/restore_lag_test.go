@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 )
 
 func TestAHopOnALedgerWhoseTimeLagsIsFound(t *testing.T) {
+	slow.Medium(t)
 	for _, mode := range []client.Mode{client.Atomic, client.Universal} {
 		counts := rehearse(t, func(d *disaster) {
 			d.skewClock(-3*time.Minute, d.named["B/0"])

@@ -6,12 +6,14 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
 
 // A universal payment expires in the lost window. While A is shut its receiver signs, and c0 brings that to the origin.
 func TestALateSignatureChargesNobodyButOnTheOperatorsWord(t *testing.T) {
+	slow.Medium(t)
 	cases := map[string]struct {
 		backUp      time.Duration
 		lost        string

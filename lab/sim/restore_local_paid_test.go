@@ -8,11 +8,13 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 )
 
 // Only a connector has the signature. It cannot date that, so the sender's operator must agree to the charge, as the audit's does.
 func TestAPaidPaymentOverTwoRestoredLedgersOutlastsARestartOfBothWallets(t *testing.T) {
+	slow.Medium(t)
 	for _, outage := range []time.Duration{time.Second, 2 * time.Minute} {
 		for _, route := range []string{"AB", "ABC"} {
 			d, counts := flight{ledgers: "ABC", answer: 2 * time.Second}.play(t, func(d *disaster) {
@@ -40,6 +42,7 @@ func TestAPaidPaymentOverTwoRestoredLedgersOutlastsARestartOfBothWallets(t *test
 }
 
 func TestAPaidPaymentOutlastsARestoreOfAllItsLedgersWhileAWalletsDiskDoes(t *testing.T) {
+	slow.Medium(t)
 	restart := func(disk fate) func(*disaster) {
 		return func(d *disaster) {
 			d.at(6500*ms, func() {

@@ -282,6 +282,7 @@ func TestSettlingEveryBreakPaysNoneThatIsMadeUp(t *testing.T) {
 
 // Both connectors lose their key files, and so can read no stub.
 func TestAKeyWhoseLostPaymentHasNoStubDoesNotPayAgain(t *testing.T) {
+	slow.Medium(t)
 	for _, mode := range bothModes {
 		for _, wayOut := range []string{"waive", "dismiss"} {
 			t.Run(fmt.Sprint(mode, " ", wayOut), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -42,6 +43,7 @@ func (d *disaster) readReceived(o *order, from, until time.Duration) map[protoco
 }
 
 func TestAPaymentThatIsAboutToBePutBackIsNotCalledUnknown(t *testing.T) {
+	slow.Medium(t)
 	for _, mode := range bothModes {
 		for _, backup := range []time.Duration{0, 1500 * ms} {
 			var answers map[protocol.Refusal]int
@@ -105,6 +107,7 @@ func TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart(t *testing
 
 // Every hop is held in a backup, and every ledger that saw the payment made is restored.
 func TestAnOriginPutsBackAPaymentThatItSawPaidAfterTheBackups(t *testing.T) {
+	slow.Medium(t)
 	wantPaidAfterTheBackups(t, []string{"A", "AB", "ABC"})
 }
 

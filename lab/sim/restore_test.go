@@ -21,6 +21,7 @@ import (
 var bothModes = []client.Mode{client.Atomic, client.Universal}
 
 func TestRestoreSeeds(t *testing.T) {
+	slow.Medium(t)
 	seeds := uint64(12)
 	if slow.Wanted() {
 		seeds = 200
@@ -100,6 +101,7 @@ func paidOnce(t *testing.T, counts map[string]int, answers []client.Payment) {
 
 // The order is repeated while its ledgers are down, while they reconcile, and afterwards.
 func TestAConfirmedPaymentIsPaidOnceOnEveryHopAfterARestore(t *testing.T) {
+	slow.Medium(t)
 	backups := map[string]time.Duration{"before": 0, "while it is held": 1500 * ms}
 	for _, mode := range bothModes {
 		for _, lost := range []string{"A", "B", "C", "AB", "BC", "AC"} {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // besieged returns a story, and what plays steps in it.
@@ -22,6 +23,7 @@ func besieged(t *testing.T, network string) (*story, func(format string, args ..
 // A connector on the way never claims one prompt universal payment, so the connector before it holds that
 // until it expires. Then a griefer besieges the corridor, and a merchant that accepts automatically must still be payable by another way.
 func TestALaterConnectorCannotSpoilACorridorsStandingConsent(t *testing.T) {
+	slow.Medium(t)
 	for _, amount := range []int{100, 200} { // The siege leaves room for the first even without the privilege.
 		stallThenBesiege(t, amount, "ledger A\nledger B\nledger C\nconnector first on=(A,B) money=1000\nconnector later on=(B,C) fee=1\nconnector other on=(B,C) fee=5")
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -45,6 +46,7 @@ func (d *disaster) showSignature(after time.Duration, witness string) {
 
 // The wallet declines the payment, and sends its signature at any moment from the first lock to the last refund.
 func TestASignedChargesNoSenderWhoseLastHopIsRefunded(t *testing.T) {
+	slow.Medium(t)
 	for at := time.Duration(0); at < 180*ms; at += 3 * ms {
 		declineAnd(t, at, func(d *disaster) { d.showSignature(at, "D/wallet") })
 	}
@@ -52,6 +54,7 @@ func TestASignedChargesNoSenderWhoseLastHopIsRefunded(t *testing.T) {
 }
 
 func TestAnOriginClaimsNothingOnABareSignature(t *testing.T) {
+	slow.Medium(t)
 	for at := time.Duration(0); at < 180*ms; at += 15 * ms {
 		declineAnd(t, at, func(d *disaster) {
 			startEmpty(d.named["A/wallet"])
@@ -106,6 +109,7 @@ func TestAnOriginThatHasLostPartOfItsDirectorySurvivesASigned(t *testing.T) {
 }
 
 func TestASignatureReachesAnOriginsStandby(t *testing.T) {
+	slow.Medium(t)
 	toldFirst := 0
 	for down := 2000 * ms; down < 2080*ms; down += 8 * ms {
 		told := false

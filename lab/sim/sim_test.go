@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestMain(m *testing.M) {
@@ -36,6 +37,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedsWithClosings(t *testing.T) {
+	slow.Medium(t)
 	absent := 0
 	Sweep(t.Context(), RunClosings, 1, 20, runtime.GOMAXPROCS(0), func(r Result) {
 		if r.Err != nil {
@@ -49,6 +51,7 @@ func TestSeedsWithClosings(t *testing.T) {
 }
 
 func TestForkedSeeds(t *testing.T) {
+	slow.Medium(t)
 	alarms := 0
 	Sweep(t.Context(), RunFork, 1, 40, runtime.GOMAXPROCS(0), func(r Result) {
 		if r.Err != nil {
@@ -62,6 +65,7 @@ func TestForkedSeeds(t *testing.T) {
 }
 
 func TestSeedsWithChangingKeys(t *testing.T) {
+	slow.Medium(t)
 	counts := map[string]int{}
 	Sweep(t.Context(), RunKeys, 1, 40, runtime.GOMAXPROCS(0), func(r Result) {
 		if r.Err != nil {
@@ -77,6 +81,7 @@ func TestSeedsWithChangingKeys(t *testing.T) {
 }
 
 func TestSeedsThatLockInParallel(t *testing.T) {
+	slow.Medium(t)
 	early := 0
 	Sweep(t.Context(), RunParallel, 1, 30, runtime.GOMAXPROCS(0), func(r Result) {
 		if r.Err != nil {
@@ -90,6 +95,7 @@ func TestSeedsThatLockInParallel(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	slow.Medium(t)
 	digests := map[uint64]uint64{}
 	for _, busy := range []bool{true, false} { // Whether or not belts run beside their cores.
 		node.SetBusy(busy)
@@ -107,6 +113,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 
 // The loss lay on the second page of the connector's history.
 func TestASeedThatOnceHidALoss(t *testing.T) {
+	slow.Medium(t)
 	Sweep(t.Context(), Run, 50043, 1, 1, func(r Result) {
 		if r.Err != nil {
 			t.Error(r.Err)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -48,6 +49,7 @@ func (c *sleepyChain) mustPay(t *testing.T, key string, cost int) {
 }
 
 func TestAWalletLinksOnlyToThePeersInUse(t *testing.T) {
+	slow.Medium(t)
 	c := newSleepyChain(t)
 	c.mustPay(t, "first", 104)
 	var woken []string
@@ -66,6 +68,7 @@ func TestAWalletLinksOnlyToThePeersInUse(t *testing.T) {
 }
 
 func TestAWalletLinksAheadToItsNearestPeers(t *testing.T) {
+	slow.Medium(t)
 	c := newSleepyChain(t)
 	c.named["L0/wallet"].config.Wallet.LinkToAll = 21 // Of 34. It keeps nine of them in any case.
 	c.play(t, "kill L0/wallet\nstart L0/wallet\nwait 6m")
@@ -91,5 +94,29 @@ func TestNothingIsLockedForAConnectorThatDiedInItsSleep(t *testing.T) {
 		if slots := c.orders[0].slots; len(slots) != 1 {
 			t.Errorf("after a %s, the payment took %d attempts", fault, len(slots))
 		}
+	}
+}
+
+func TestARestartedWalletWithOffersOpenLinksToConnectorsByDegrees(t *testing.T) {
+	slow.Medium(t)
+	c := newSleepyChain(t)
+	connectors := func() (n int) {
+		for name := range c.watches {
+			if !strings.HasSuffix(name, "/wallet") {
+				n++
+			}
+		}
+		return n
+	}
+	wallet := c.named["L0/wallet"]
+	wallet.config.Wallet.LinkToAll, wallet.keepsFiles = 0, true
+	c.play(t, "wait 1m\npay open from=L1:0 to=L0:1 max=200 deadline=60s receiver=never\nwait 1s\nkill L0/wallet")
+	clear(c.watches)
+	if c.play(t, "start L0/wallet\nwait 500ms"); connectors() > 10 {
+		t.Errorf("with an offer open, it dialled %d of its 22 connectors at once", connectors())
+	}
+	c.mustPay(t, "p", 104)
+	if c.play(t, "wait 6m"); connectors() != 22 {
+		t.Errorf("in the end it watches %d of the 22", connectors())
 	}
 }

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A link with a node that hangs looks sound, so a wallet goes on using it until the successor calls. That must not take longer in a larger network.
 func TestEveryWalletReachesTheSuccessorOfAHungNodeInTime(t *testing.T) {
+	slow.Medium(t)
 	const wallets = 15
 	var network, on, first, second strings.Builder
 	for i := range wallets {

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 // The home ledger H dies with the active node, so nothing has the waiting one take over.
 func TestAWaitingNodeClaimsOnAPairThatItsFileLacksWhileItsHomeIsDown(t *testing.T) {
+	slow.Medium(t)
 	for _, lacked := range []string{"A", "B"} {
 		for _, how := range []fate{kept, synced} {
 			for _, before := range []time.Duration{50 * ms, 4 * time.Second} {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestSeedsWithStandbys(t *testing.T) {
+	slow.Medium(t)
 	counts, seeds := map[string]int{}, uint64(24)
 	if slow.Wanted() {
 		seeds = 120
@@ -32,6 +33,7 @@ func TestSeedsWithStandbys(t *testing.T) {
 }
 
 func TestSeedsInWhichAConnectorClaimsThroughItsTakeover(t *testing.T) {
+	slow.Medium(t)
 	paid, seeds := 0, uint64(6)
 	if slow.Wanted() {
 		seeds = 40

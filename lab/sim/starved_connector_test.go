@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
@@ -53,6 +54,7 @@ func TestAStarvedConnectorLosesNothingWhileTheOriginHasTheSignature(t *testing.T
 
 // The origin has the signature too, with the last ledger's word that it has paid.
 func TestAnOriginClaimsForAConnectorThatIsStalled(t *testing.T) {
+	slow.Medium(t)
 	for _, fault := range []string{"pause c0", "pause c1", "pause c0\npause c1", "kill c1", "cut C c1"} {
 		for _, accepts := range []string{"1s", "3900ms"} {
 			t.Run(fault+" "+accepts, func(t *testing.T) {
@@ -142,6 +144,21 @@ func TestAStarvedNetworkCostsNoConnectorAUniversalPayment(t *testing.T) {
 					}
 				})
 			}
+		}
+	}
+}
+
+func TestAConnectorThatIsStarvedAtTheTopRatePaysFifteenPercentOnEverySeed(t *testing.T) {
+	bugs.Open(t, 4081, bugs.Always)
+	for seed := range uint64(10) {
+		r := newSeededRush(t, seed+1, meteredSpec(), 1750, "c1")
+		before := traffic{from: "A", to: "C", perSecond: 400, mode: client.Universal, deadline: 4 * time.Second}
+		starved := before
+		r.offer(3*time.Second, &before)
+		r.named["c1"].slowByte *= 4
+		r.offer(12*time.Second, &starved)
+		if r.offer(12 * time.Second); starved.paid < starved.ordered*15/100 {
+			t.Errorf("seed %d: %v", seed+1, &starved)
 		}
 	}
 }

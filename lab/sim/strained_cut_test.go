@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -120,6 +121,7 @@ func TestAConnectorIsFoundAfterItsLinkEndedOverAnEcho(t *testing.T) {
 
 // This is bug 4, in which the execution followed other news too closely to have a ping of its own.
 func TestAConnectorIsFoundWheneverItsLinkIsCut(t *testing.T) {
+	slow.Medium(t)
 	for apart := 50 * ms; apart <= 650*ms; apart += 100 * ms {
 		t.Run(apart.String(), func(t *testing.T) {
 			s := newStrainedStory(t, 0)

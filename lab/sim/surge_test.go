@@ -115,7 +115,7 @@ func TestASurgeIsCarriedAtCapacityWhereverTheBottleneckIs(t *testing.T) {
 }
 
 func TestASurgeIsCarriedAtTheReceiversCapacity(t *testing.T) {
-	bugs.Open(t, 3820, bugs.Always)
+	slow.Heavy(t)
 	surgeAt(t, map[string]bottleneck{"receiver": {1200, []string{"C/wallet"}, 750}})
 }
 
@@ -205,5 +205,21 @@ func TestOrdersThatWaitOutAPauseOfTheirReceiverAreAllPaid(t *testing.T) {
 	r.offer(4*time.Second, flowOf(300), other)
 	if r.offer(11 * time.Second); steady.paid != steady.ordered {
 		t.Error(steady)
+	}
+}
+
+func TestAllIsPromptThreeSecondsAfterAHubHasStalledBeyondItsBounds(t *testing.T) {
+	slow.Heavy(t)
+	r, during, after := newRush(t, 700, "c1"), flowOf(800), flowOf(800)
+	r.named["A/wallet"].process.post(2 * admission.OverStrain)
+	r.offer(5*time.Second, flowOf(800))
+	for _, name := range []string{"B/0", "B/1", "B/2"} {
+		r.named[name].pause()
+		r.after(2*time.Second, r.named[name].resume)
+	}
+	r.offer(5*time.Second, during)
+	r.offer(4*time.Second, after)
+	if r.offer(11 * time.Second); during.paid != during.ordered || after.prompt < after.ordered*99/100 {
+		t.Errorf("%v; and then, %v", during, after)
 	}
 }

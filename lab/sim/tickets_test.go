@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -43,6 +44,7 @@ func TestAnOfferWithATicketStandsWithoutItsWalletsDiskOrItsConnectors(t *testing
 }
 
 func TestSeedsWithTickets(t *testing.T) {
+	slow.Medium(t)
 	Sweep(t.Context(), RunTickets, 1, 10, runtime.GOMAXPROCS(0), func(r Result) {
 		if r.Err != nil {
 			t.Errorf("%v\nTo see it: go run ./cmd/relay-lab sim --tickets --trace --seed %d", r.Err, r.Seed)

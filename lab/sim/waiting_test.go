@@ -36,6 +36,7 @@ func orderings[T comparable](things []T, n int) (all [][]T) {
 // An order comes just after the first of some causes begins. The others begin later, and then all end, in every order.
 // Only a payment that gets through can fill a connector, so one that is to be full is so from the start.
 func TestAnOrderIsPaidSoonAfterItsCausesHaveEndedInAnyOrder(t *testing.T) {
+	slow.Medium(t)
 	causes := []string{"full ab", "full bc", "pause ab", "kill bc", "pause C/wallet", "kill B", "kill N0 N1"}
 	mixes := orderings(causes, 2)
 	if slow.Wanted() {

@@ -9,6 +9,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -53,6 +54,7 @@ func paid(o *order) func() bool {
 // For 5 s one clock is wrong. An order that comes meanwhile is paid, at the latest when it is sent again.
 // A connector or a receiver whose own clock keeps it from doing its part fails the payment, and the answer must then be true.
 func TestNoOrderIsRefusedForGoodByOneWrongClock(t *testing.T) {
+	slow.Medium(t)
 	for _, whose := range []string{"A/wallet", "c", "B/wallet"} {
 		for _, by := range wrongClocks {
 			for _, terms := range []string{"no deadline", "a deadline", "a quote"} {
@@ -116,6 +118,7 @@ func TestARepeatIsAnsweredWhateverItsWalletsClockSays(t *testing.T) {
 
 // The order has been answered, and waits for its connector, when its wallet's clock leaps.
 func TestAnOrderThatWasTakenOutlastsALeapOfItsWalletsClock(t *testing.T) {
+	slow.Medium(t)
 	for _, by := range wrongClocks {
 		t.Run(fmt.Sprint(by), func(t *testing.T) {
 			s := newPairStory(t, 3)

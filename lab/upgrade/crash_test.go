@@ -26,6 +26,7 @@ import (
 
 // The power is cut before each write of a migration, which then runs again.
 func TestAPowerCutInAMigrationChangesNothing(t *testing.T) {
+	slow.Medium(t)
 	eachFixture(t, func(t *testing.T, archive string) {
 		dir := t.TempDir()
 		unpack(archive, dir)

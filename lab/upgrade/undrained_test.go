@@ -19,11 +19,13 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/migrate"
 	"example.com/relay/internal/migrate/drain"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const anyway = "--upgrade-anyway"
 
 func TestAReplicaIsUpgradedOnlyOnceItsUniversalPaymentsHaveEnded(t *testing.T) {
+	slow.Medium(t)
 	eachFixture(t, func(t *testing.T, archive string) {
 		dir := t.TempDir()
 		stopped := unpack(archive, dir).Stopped

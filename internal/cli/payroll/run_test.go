@@ -103,6 +103,7 @@ func TestTheCheckNamesARowForNobody(t *testing.T) {
 }
 
 func TestTheCheckPassesNoReceiverThatItCouldNotAskAbout(t *testing.T) {
+	slow.Medium(t)
 	n, rows := pocket.New(t, local.Options{AutoAccept: true}), wages()
 	rows[7].Receiver = "B:kenji"
 	for range 40 { // These use up the sender's guesses.
@@ -115,6 +116,7 @@ func TestTheCheckPassesNoReceiverThatItCouldNotAskAbout(t *testing.T) {
 }
 
 func TestAFailedRowIsSentAgainOnlyIfAsked(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	again := func(retry bool) (payroll.Summary, string) {
 		rows := []*payroll.Row{{Line: 2, Receiver: "B:kenji", Amount: 100, Memo: "=1+1", State: payroll.Unsent}}

@@ -10,6 +10,7 @@ import (
 )
 
 func TestTheDocumentHasTheRoutesAndTheClientsFields(t *testing.T) {
-	document.Check(t, OpenAPI, slices.Collect(maps.Keys(new(server).routes())),
-		client.Price{}, client.Feed{}, client.Transfer{}, client.Position{}, client.Payout{}, client.List{}, client.Profit{})
+	routes := append(slices.Collect(maps.Keys(new(server).routes())), "GET /v1/admission") // The admin endpoint itself serves that.
+	document.Check(t, OpenAPI, routes,
+		client.Admission{}, client.Price{}, client.Feed{}, client.Transfer{}, client.Position{}, client.Payout{}, client.List{}, client.Profit{})
 }

@@ -9,6 +9,15 @@ info:
 servers: [{url: .., description: The node that serves this document.}]
 security: [{token: []}]
 paths:
+  /v1/admission:
+    get:
+      operationId: getAdmission
+      summary: Say what the node waits for in joining the network.
+      description: The admin endpoint of a node in any role serves this, and takes only its admin token.
+      responses:
+        "200": {description: How far it has come., content: {application/json: {schema: {$ref: "#/components/schemas/Admission"}}}}
+        "401": {description: That is not the admin token., content: {text/plain: {schema: {type: string}}}}
+        "503": {description: The node is still starting., content: {text/plain: {schema: {type: string}}}}
   /v1/prices:
     get:
       operationId: getPrices
@@ -134,6 +143,14 @@ components:
       description: 400 malformed; 401 not_authorized; 404 not_found; 409 key_reused; 503 unavailable; 422 any other refusal, such as bad_price or one of a wallet's.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
+    Admission:
+      type: object
+      required: [met]
+      properties:
+        met: {type: boolean, description: "Another firm's node has taken it for a member since it started."}
+        waiting: {type: string, enum: [to be admitted, to reach another firm], description: "What for, if anything."}
+        cause: {type: string, description: "Why, and what to do about it."}
+        refused_by: {type: array, items: {type: string}, description: The peers that do not take it for a member.}
     Error:
       type: object
       required: [code, message]

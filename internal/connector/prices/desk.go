@@ -23,6 +23,9 @@ type Bounds func(ledger string) protocol.Bounds
 
 // A Desk has one connector's prices. The zero value has none.
 type Desk struct {
+	// Uncovered, if set, reports whether the firm's other node may not be watching a ledger. Call FollowBounds when that changes.
+	Uncovered func(ledger string) bool
+
 	config  *config.Node
 	listing *protocol.Listing
 	offered *protocol.Listing
@@ -146,10 +149,20 @@ func (d *Desk) FollowBounds(now protocol.Instant, bounds Bounds) (news bool) {
 
 func (d *Desk) setGaps(bounds Bounds) (changed bool) {
 	for i, p := range d.listing.Pairs {
-		safe := d.config.Connector.Gap(d.config.Network.Ledger(p.From), d.config.Network.Ledger(p.To), bounds(p.From), bounds(p.To))
+		safe := d.Gap(d.config.Network.Ledger(p.From), d.config.Network.Ledger(p.To), bounds(p.From), bounds(p.To))
 		d.listing.Pairs[i].Gap, changed = safe, changed || safe != p.Gap
 	}
 	return changed
+}
+
+// Gap is the one that we need between two ledgers, while they have some bounds. Where we cannot count on a partner, it has room for our own restart.
+func (d *Desk) Gap(from, to *config.Ledger, in, out protocol.Bounds) time.Duration {
+	settings := d.config.Connector
+	gap := settings.Gap(from, to, in, out)
+	if d.Uncovered != nil && (d.Uncovered(from.ID) || d.Uncovered(to.ID)) {
+		return max(gap, protocol.SafeGap(in, out, settings.Downtime.Duration))
+	}
+	return gap
 }
 
 // settingOf returns nil if the configuration has no such pair.

@@ -161,7 +161,7 @@ func (d *Desk) writeTrace(now protocol.Instant, t *tracer) {
 	}
 	slot, key := t.series.Slot(t.next), traceKey(d.config.Key)
 	note := key.Seal([]byte{protocol.InscriptionMark}, wire.Encode(new(t.queue[:1])), protocol.Binding{Escrow: slot.On(t.from)})
-	m := &protocol.Void{Slot: slot, Note: note, Deadline: slot.Time.Add(tracePeriod)}
+	m := &protocol.Void{Slot: slot, Note: note, Deadline: slot.Time} // A later one would keep the ledger from archiving anything until then.
 	t.ledger.DoFor(now, ledgerclient.Party{Account: slot.Payer}, m, func(r *protocol.Reply) {
 		e, _ := r.Body.(*protocol.Escrow)
 		if e != nil && t.next+1 < MaxTraces {

@@ -25,10 +25,10 @@ func (a *audit) shortfall(ledger string, in *protocol.Evidence, to protocol.Hop,
 	if covered < to.Amount && in.State == protocol.Executed {
 		until = until.Add(agreedFor) // A trace is dated by our clock, a moment before its first payment settles.
 		marked := all.part()
-		a.readSeries(ledger, desk.RunsAt(from), in.Terms.Deadline, nil, func(marks []protocol.Escrow) {
+		a.readSeries(ledger, desk.RunsAt(from), nil, func(marks []protocol.Escrow) {
 			for _, s := range desk.SeriesBetween(to.Ledger, from, until) {
 				read := all.part()
-				a.readSeries(ledger, s, in.Terms.Deadline, nil, func(slots []protocol.Escrow) {
+				a.readSeries(ledger, s, nil, func(slots []protocol.Escrow) {
 					covered = max(covered, desk.Traced(slots, marks, paid, to, from, until))
 					read()
 				})
@@ -39,12 +39,13 @@ func (a *audit) shortfall(ledger string, in *protocol.Evidence, to protocol.Hop,
 	all.end()
 }
 
-func (a *audit) readSeries(ledger string, s prices.Series, deadline protocol.Instant, slots []protocol.Escrow, done func([]protocol.Escrow)) {
-	a.find(ledger, s.Slot(len(slots)).On(ledger), deadline, func(e *protocol.Evidence, _ *protocol.Hops) {
+func (a *audit) readSeries(ledger string, s prices.Series, slots []protocol.Escrow, done func([]protocol.Escrow)) {
+	slot := s.Slot(len(slots))
+	a.find(ledger, slot.On(ledger), slot.Time, func(e *protocol.Evidence, _ *protocol.Hops) {
 		if e == nil || len(slots) >= prices.MaxTraces || len(e.Note) > protocol.MaxNote {
 			done(slots)
 		} else {
-			a.readSeries(ledger, s, deadline, append(slots, protocol.Escrow{ID: e.ID, State: e.State, SettledAt: e.SettledAt, Prepare: protocol.Prepare{Note: e.Note}}), done)
+			a.readSeries(ledger, s, append(slots, protocol.Escrow{ID: e.ID, State: e.State, SettledAt: e.SettledAt, Prepare: protocol.Prepare{Note: e.Note}}), done)
 		}
 	})
 }

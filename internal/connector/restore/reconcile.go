@@ -186,7 +186,8 @@ func (a *audit) step(m *protocol.Reconcile) {
 func (a *audit) logWait() {
 	if a.now.Sub(max(a.logged, a.looked)).Abs() >= logEvery {
 		a.logged = a.now
-		slog.Warn("a restored ledger is waiting for our report", "ledger", a.ledger, "waiting_for", slices.Sorted(maps.Keys(a.awaited)))
+		slog.Warn(`a restored ledger is waiting for our report, which needs an answer from every ledger: bring back any that is down, or have it expelled, or have the restored one's operator run "relay ledger waive"`,
+			"ledger", a.ledger, "waiting_for", slices.Sorted(maps.Keys(a.awaited)))
 	}
 }
 

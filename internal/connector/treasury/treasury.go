@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/relay/client"
@@ -47,6 +48,8 @@ type Keeper struct {
 
 type account struct {
 	turn chan struct{} // Held by a payout or a sweep, since a sweep would take the money that a payout has just brought.
+	// tended is set while a sweep is under way. It is not the turn, since the account must accept payments while a payout has that.
+	tended atomic.Bool
 
 	// The keeper's lock guards the rest.
 	reach   reach
@@ -142,10 +145,8 @@ func (k *Keeper) Run(ctx context.Context) {
 			continue
 		}
 		for ledger := range c.Connector.Treasury {
-			select {
-			case k.account(ledger).turn <- struct{}{}:
+			if !k.account(ledger).tended.Swap(true) {
 				sweeps.Go(func() { k.sweepAndRelease(ctx, ledger) })
-			default:
 			}
 		}
 	}
@@ -153,7 +154,7 @@ func (k *Keeper) Run(ctx context.Context) {
 
 func (k *Keeper) sweepAndRelease(ctx context.Context, ledger string) {
 	a, trouble := k.account(ledger), ""
-	defer func() { <-a.turn }()
+	defer a.tended.Store(false)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if refusal, failed := errors.AsType[*client.Error](explain(ledger, k.sweep(ctx, ledger))); failed {
@@ -175,6 +176,12 @@ func (k *Keeper) sweep(ctx context.Context, ledger string) error {
 	}
 	if err != nil || found.Available == 0 {
 		return err
+	}
+	select {
+	case k.account(ledger).turn <- struct{}{}:
+		defer func() { <-k.account(ledger).turn }()
+	default:
+		return nil
 	}
 	swept, err := wallet.Sweep(ctx, found.Account)
 	if swept.Amount > 0 && err == nil {

@@ -376,6 +376,18 @@ test('notaries that are not ready make no quorum', async () => {
   await see('All 19 nodes up')
 })
 
+test('a newcomer says what it waits for', async () => {
+  await go('overview')
+  await page.route('**/api/state?*', async route => {
+    const json = await (await route.fetch()).json()
+    assert.equal(json.joining, undefined)
+    await route.fulfill({json: {...json, joining: {oslo: {met: false, waiting: 'to be admitted', cause: 'this node is refused by <lima>'}}}})
+  })
+  await see('to be admitted')
+  await see('refused by <lima>')
+  await page.unrouteAll({behavior: 'wait'})
+})
+
 test('a bad amount is told its own fault', async () => {
   for (const [amount, answer] of [['0', 'at least 1 JPY'], ['-5', 'cannot be negative'], ['10 USD', 'must be in JPY, and not in USD'], ['1.5', 'finer than']]) {
     await quote(amount, 'atomic')

@@ -1,4 +1,4 @@
-import {h, card, empty, path} from './dom.js'
+import {h, card, table, badge, empty, path} from './dom.js'
 import {store} from './store.js'
 import {number, duration, sum, count} from './format.js'
 import {map} from './map.js'
@@ -14,6 +14,8 @@ export function overview() {
   const height = net.ledgers.length <= 3 ? 135 : 215 // Two charts are as tall as the map.
   const legend = (...series) => series.map(([colour, label]) => h(`span.badge.${colour}`, label))
   return [
+    net.joining && card('Joining the network', 'Your node presents its own admission. Nobody else need copy a file.',
+      table(['Node', 'Waits', 'Why'], Object.entries(net.joining).map(([name, a]) => [name, badge('unready', a.waiting), h('span.note', a.cause)]))),
     h('div.figures', figures(net, wallets)),
     h('div.split',
       card('Network', `${count(net.ledgers.length, 'ledger')} · ${count(net.connectors.length, 'connector')}` +

@@ -26,7 +26,10 @@ const TickEvery = 100 * time.Millisecond
 // A Machine is the state that the log's entries change.
 type Machine interface {
 	// Apply carries out a committed entry. A new leader's first has no data, and some are records of the roster.
-	Apply(at raftlog.Position, data []byte)
+	// The offset is that of the data in the log's file, if the store is Borrowing.
+	Apply(at raftlog.Position, offset uint64, data []byte)
+	// MayKeepLog reports whether the history may refer to the log, whose evidence is then dear to shed.
+	MayKeepLog() bool
 	// Save returns the cursor, and the changes to live state since the last Save or Load.
 	Save() (cursor uint64, changes func() []store.Pair)
 	// Passing is about how many bytes a checkpoint would now write of state that will soon be gone,
@@ -119,7 +122,8 @@ type Group struct {
 	keptKeys     protocol.Hash // Keys, as a restart would find them.
 	founding     bool          // The founders are not yet durable.
 	doubt        error
-	complainTick int // When a doubt may next be logged.
+	complainTick int  // When a doubt may next be logged.
+	onlyWarned   bool // The last was a mere warning, which puts off no error.
 
 	syncing            bool
 	savingBlock        bool
@@ -131,6 +135,7 @@ type Group struct {
 	spilled            int      // What that was when the history was last written.
 	rewritten          int      // Bytes of log that came during the last checkpoint, and so were written twice.
 	checkpointTick     int
+	keeping            keeping
 	owed, saving       bool // A checkpoint that Save asked for has yet to begin, or to end.
 }
 
@@ -139,10 +144,12 @@ type peer struct {
 	id   uint64
 	clock
 	pulse
-	spokeTick      int              // When a message of raft's last came from it.
-	callTick       int              // When it last surveyed or fetched.
-	spokeAs        uint64           // The incarnation that sent it.
-	answerTick     int              // When it last showed this leader that it would answer a survey.
+	spokeTick      int    // When a message of raft's last came from it.
+	callTick       int    // When it last surveyed or fetched.
+	spokeAs        uint64 // The incarnation that sent it.
+	answerTick     int    // When it last showed this leader that it would answer a survey.
+	withheld       withheld
+	appended       uint64           // The last entry of the last append that it was sent, or is to be.
 	emptyTick      int              // When it was last sent an append with no entries.
 	counted        uint64           // The last entry that it acknowledged before that was committed.
 	acked          raftlog.Position // The last entry that it acknowledged, and the term in which it did.
@@ -231,13 +238,24 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 		g.tickHandover()
 		g.tickLaggard()
 		g.tickRoster()
-		if sync := g.Log.SyncWitness(); sync != nil {
-			g.Out.Do(func() (any, error) { return nil, sync() }) // Its end needs no round.
-		}
+		g.tickWitness()
+	case node.Crowding:
+		g.crowding = m
 	case node.Strain:
 		g.strained(time.Duration(m))
 	case finished:
 		m()
+	}
+}
+
+// tickWitness takes no chances on a disk that is the only one.
+func (g *Group) tickWitness() {
+	tick := g.Log.TickWitness
+	if g.SoleCopy() {
+		tick = g.Log.SyncWitness
+	}
+	if sync := tick(); sync != nil {
+		g.Out.Do(func() (any, error) { return nil, sync() }) // Its end needs no round.
 	}
 }
 
@@ -285,7 +303,7 @@ func (g *Group) Advance(now protocol.Instant) {
 		e := g.Log.Entry(g.applied.Index + 1)
 		g.applied = raftlog.Position{Index: g.applied.Index + 1, Term: e.Term}
 		g.unsaved += raftlog.Size(e.Data)
-		g.Machine.Apply(g.applied, e.Data)
+		g.Machine.Apply(g.applied, g.place(g.applied.Index), e.Data)
 	}
 	g.keepRoster()
 	if g.block.Past.Restored && g.applied.Index >= g.block.Roster.At.Index {
@@ -298,9 +316,11 @@ func (g *Group) Advance(now protocol.Instant) {
 func (g *Group) Flush() {
 	g.compareOldest()
 	g.timeCommits()
+	g.watchSpares()
 	if g.dirty() && !g.syncing {
 		g.syncing, g.thisSync, g.nextSync = true, g.nextSync, nil
 		g.syncTick, g.outrunTick = g.ticks, g.ticks
+		g.keeping.syncs++
 		g.beginSync()
 		g.do(g.sync(), func() {
 			g.Log.Done()
@@ -405,24 +425,28 @@ func (g *Group) checkpoint() {
 	enough = max(g.CheckpointBytes, enough-enough/4*place/len(g.Listed.All))
 	due := g.owed || g.unsaved >= enough && g.unsaved >= g.Log.Size()/3 ||
 		g.unsaved > 0 && g.ticks-g.checkpointTick >= min(idleCheckpointTicks, 1+int(g.IdleCheckpoint()/TickEvery))
-	if g.storing || g.blockDirty || g.savingBlock || g.raft == nil || g.Store.Err() != nil || !due && !g.spill() {
+	if g.storing || g.blockDirty || g.savingBlock || g.raft == nil || g.Store.Err() != nil || !due && !g.wantsFile() && !g.spill() {
 		return
 	}
+	early := !due && g.unsaved < g.CheckpointBytes
 	cursor, changes := g.Machine.Save()
 	mark := store.Mark{Genesis: g.Genesis, Index: g.applied.Index, Term: g.applied.Term, Cursor: cursor}
 	save, saved := g.Store.Checkpoint(mark), g.unsaved
+	tryLink, turnLog := g.chooseFile()
 	g.storing, g.unsaved, g.spilled, g.checkpointTick = true, 0, 0, g.ticks
 	g.saving, g.owed = g.owed, false
 	g.do(func() error {
 		node.BorrowThread()
 		defer node.ReturnThread()
+		tryLink()
 		return save(changes())
 	}, func() {
 		g.storing, g.saving = false, false
 		g.Store.Saved(mark)
-		g.Log.Checkpointed(position(mark))
-		g.rewritten = g.Log.SizeAfter(mark.Index)
-		g.Log.Trim(g.retain(saved))
+		turnLog(position(mark))
+		if !early { // Or a follower that lags by little would need a snapshot.
+			g.Log.Trim(g.retain(saved))
+		}
 		g.fetch()
 	})
 }

@@ -4,16 +4,17 @@ import (
 	"log/slog"
 	"time"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
-// A leader whose disk, line or processor is slow holds up all its ledger's payments, and is never silent for long enough to be replaced.
+// A leader whose disk, line, processor or machine is slow holds up all its ledger's payments, and is never silent for long enough to be replaced.
 // So it counts the time that it has wasted, which is what a follower would have saved, and hands over once that mounts up.
 // Where all are slow, nobody would save any. Nothing in this file bears on safety.
 
 const (
 	// A leader hands over once it has wasted mostWaste, less a third of the time that has passed. One stall counts for half at most.
-	mostWaste = 800 * time.Millisecond
+	mostWaste = 500 * time.Millisecond
 	// It wastes time if it takes twice what a follower would, and a margin. That for the line and the processor
 	// leaves room for a sound leader's rounds at its top rate, of which an idle follower knows nothing.
 	diskMargin, paceMargin = 40 * time.Millisecond, 120 * time.Millisecond
@@ -23,6 +24,8 @@ const (
 	// After a sign of trouble the replicas time each other for inquiryTicks.
 	inquiryTicks                   = 20
 	leastPulseGap, longestPulseGap = 2 * TickEvery, 15 * TickEvery
+	// A leader on a crowded machine asks so often whether a follower has a better one.
+	crowdedPulseGap = 5 * time.Second
 	// A flood follows the lead. So for excuseTicks after one replica has handed over for its pace, the next blames the load.
 	excuseTicks = 600
 	// usualMemory is the time over which a slow commit becomes usual, and no sign of trouble.
@@ -30,12 +33,15 @@ const (
 )
 
 type laggard struct {
-	strain time.Duration
-	wasted time.Duration
-	tickAt protocol.Instant
-	late   time.Duration // How late its ticks have lately been.
+	strain       time.Duration
+	crowding     node.Crowding
+	wasted       time.Duration
+	unloadedTick int // When it last had no long beat.
+	tickAt       protocol.Instant
+	late         time.Duration // How late its ticks have lately been.
 
 	syncAt, ackedAt protocol.Instant // When the sync under way began, and when only that was lacking for a commit.
+	syncedAt        protocol.Instant // When the last one ended.
 	quickest        *peer            // Whose acknowledgement that was.
 
 	awaited     uint64 // The entry that is being timed, or zero.
@@ -44,6 +50,8 @@ type laggard struct {
 
 	pulsedAt                protocol.Instant
 	inquiryTick, excuseTick int // When each ends.
+	// Until heirTick a replica that was handed the lead, or tried to hand it on, keeps it whatever its disk does, since all disks may be slow by turns.
+	heirTick int
 }
 
 // A pulse is what a peer's last answer showed.
@@ -51,6 +59,7 @@ type pulse struct {
 	heardTick      int
 	trip, slowness time.Duration
 	excuses        bool
+	crowding       node.Crowding
 }
 
 func (g *Group) beginSync() { g.syncAt, g.ackedAt = g.now, 0 }
@@ -80,9 +89,12 @@ func (g *Group) timeCommits() {
 }
 
 func (g *Group) endSync() {
-	if waited := g.now.Sub(g.ackedAt); g.leading && g.ackedAt != 0 && waited > g.ackedAt.Sub(g.syncAt)+diskMargin+waitsPerRound*g.strain {
-		g.waste(waited, g.quickest, "disk")
+	if waited := g.now.Sub(g.ackedAt); g.leading && g.ticks >= g.heirTick && g.ackedAt != 0 && waited > g.ackedAt.Sub(g.syncAt)+diskMargin+waitsPerRound*g.strain {
+		if g.waste(min(g.now.Sub(g.syncedAt).Abs(), 2*waited), g.quickest, "disk") { // Commands have also waited for it to begin.
+			g.heirTick = g.ticks + excuseTicks // Its heir may prove too slow to be elected.
+		}
 	}
+	g.syncedAt = g.now
 }
 
 func (g *Group) tickLaggard() {
@@ -90,28 +102,52 @@ func (g *Group) tickLaggard() {
 	if g.tickAt == 0 {
 		gap = 0
 	}
-	late := min(max(gap-TickEvery, 0), mostWaste)
+	late := min(max(gap-TickEvery, 0), 2*mostWaste)
 	g.tickAt, g.late = g.now, max(late, g.late*7/8)
+	if g.Beat < protocol.LongestLedgerBeat/2 {
+		g.unloadedTick = g.ticks
+	}
 	if g.wasted = max(g.wasted-(TickEvery+late)/3, 0); !g.leading {
 		g.wasted, g.usualCommit, g.syncAt, g.awaited = 0, 0, 0, 0
 		return
 	}
-	if late > paceMargin {
+	if late > paceMargin || g.outdone() {
 		g.inquiryTick = g.ticks + inquiryTicks
 	}
 	if g.ticks >= g.inquiryTick {
+		if g.machine() >= node.Crowded && g.now.Sub(g.pulsedAt).Abs() >= crowdedPulseGap {
+			g.takePulses()
+		}
 		return
 	}
 	heir, trip := g.soundest(), g.trip()
 	if g.now.Sub(g.pulsedAt).Abs() >= g.pulseGap() {
-		g.pulsedAt = g.now
 		g.takePulses()
 	}
 	switch {
 	case heir == nil:
-	case late > 2*heir.slowness+paceMargin && g.waste(gap, heir, "processor"), trip > 2*heir.slowness+paceMargin && g.waste(gap, heir, "line"):
+	case late > 2*heir.slowness+paceMargin && g.waste(gap, heir, "processor"), trip > 2*heir.slowness+paceMargin && g.waste(gap, heir, "line"),
+		g.machine().Exceeds(heir.crowding) && g.waste(gap, heir, "machine"):
 		g.excuseTick = g.ticks + excuseTicks
 	}
+}
+
+// machine is how crowded a leader's is. While the network settles under a new load, that is not known.
+func (g *Group) machine() node.Crowding {
+	if loaded := g.ticks - g.unloadedTick; loaded > 0 && loaded < int(node.Settling/TickEvery) {
+		return 0
+	}
+	return g.crowding
+}
+
+// outdone reports whether a follower has just said that its machine is much less crowded.
+func (g *Group) outdone() bool {
+	for p := range g.members {
+		if g.timed(p) && g.machine().Exceeds(p.crowding) {
+			return true
+		}
+	}
+	return false
 }
 
 // waste reports whether it has begun to hand over. The others must be able to commit without this replica.
@@ -139,6 +175,7 @@ func (g *Group) pulseGap() time.Duration {
 }
 
 func (g *Group) takePulses() {
+	g.pulsedAt = g.now
 	for p := range g.members {
 		g.Out.Send(p.name, &Pulse{Sent: g.now})
 	}
@@ -146,10 +183,10 @@ func (g *Group) takePulses() {
 
 func (g *Group) hearPulse(p *peer, m *Pulse) {
 	if m.Answer {
-		p.pulse = pulse{g.ticks, max(g.now.Sub(m.Sent), 1), m.Slowness, m.Excuses}
+		p.pulse = pulse{g.ticks, max(g.now.Sub(m.Sent), 1), m.Slowness, m.Excuses, m.Crowding}
 		return
 	}
-	answer := &Pulse{Sent: m.Sent, Answer: true, Excuses: g.ticks < g.excuseTick}
+	answer := &Pulse{Sent: m.Sent, Answer: true, Crowding: g.crowding, Excuses: g.ticks < g.excuseTick}
 	if trip := g.trip(); trip > 0 && g.raft != nil && g.mayStand() && !g.Hung() {
 		answer.Slowness = max(trip, g.late, g.now.Sub(g.tickAt)-TickEvery, waitsPerRound*g.strain)
 	}

@@ -11,6 +11,7 @@ import (
 	"example.com/relay/internal/ledger/replication/raftlog"
 	"example.com/relay/internal/ledger/replication/roster"
 	"example.com/relay/internal/ledger/replication/superblock"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -62,10 +63,13 @@ type Pulse struct {
 
 	// In an answer:
 	Slowness time.Duration // What the sender's line and processor would add to a commit if it led. Zero if it cannot say, or should not lead.
+	Crowding node.Crowding // Of its machine.
 	Excuses  bool          // It has lately handed the lead over because of those.
 }
 
-func (m *Pulse) Code(c *wire.Coder) { c.Fields(&m.Sent, &m.Answer, &m.Slowness, &m.Excuses) }
+func (m *Pulse) Code(c *wire.Coder) {
+	c.Fields(&m.Sent, &m.Answer, &m.Slowness, &m.Excuses, (*uint64)(&m.Crowding))
+}
 
 // IsAcknowledgement reports whether a message is a follower's word that it has
 // synced some entries. Delaying just those slows commits and nothing else.

@@ -179,8 +179,8 @@ func (g *Group) hesitate(why error) {
 }
 
 func (g *Group) complain(why error) {
-	if g.ticks >= g.complainTick {
-		g.complainTick = g.ticks + complainTicks
+	if g.ticks >= g.complainTick || g.onlyWarned && g.doubt != nil {
+		g.complainTick, g.onlyWarned = g.ticks+complainTicks, g.doubt == nil
 		level := slog.LevelError
 		if g.doubt == nil {
 			level = slog.LevelWarn // A peer is silent, as one may be in any start.

@@ -166,6 +166,7 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 	}
 	switch {
 	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && (g.deaf() || g.stuck()):
+	case g.withhold(to, m):
 	case (kind == pb.MsgApp || kind == pb.MsgSnap) && !to.fed && !g.counts(to.id):
 	case kind == pb.MsgApp && g.heavyProbe(to, m):
 		m.Entries = nil
@@ -218,19 +219,6 @@ func (g *Group) heavyProbe(to *peer, m *Raft) (probing bool) {
 	return probing
 }
 
-// spare reports whether commits have lately done without a follower. Its
-// appends can then wait for company, and share a wake-up and a sync. If another
-// falters, this one's acknowledgement counts, and it is no longer spare.
-func (g *Group) spare(p *peer) bool {
-	ahead := 0
-	for _, other := range g.peers {
-		if other.counted > p.counted && !other.fed {
-			ahead++
-		}
-	}
-	return ahead >= g.Size()/2
-}
-
 func (g *Group) stepRaft(from *peer, m *Raft) {
 	if g.raft == nil || g.unrivalled() && !from.fed || g.fenced(from, m) || g.waking != nil || !g.plausible(m) {
 		return
@@ -281,6 +269,8 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 		return
 	case kind == pb.MsgTimeoutNow && !g.mayStand():
 		return
+	case kind == pb.MsgTimeoutNow:
+		g.heirTick = g.ticks + excuseTicks
 	case kind == pb.MsgPreVote && !g.hearPreVote(from, m), kind == pb.MsgPreVoteResp && !m.Reject && !g.asking:
 		return
 	case kind == pb.MsgAppResp && g.leading && !m.Reject && m.At.Index > g.commit:

@@ -20,6 +20,9 @@ const (
 
 // An Attendance is how often one notary's vote has been missing where the others' were there.
 type Attendance struct {
+	// Patience is how much longer than a hiccup the rate must stay high.
+	Patience time.Duration
+
 	rate    int              // In a thousand.
 	voted   protocol.Instant // When it last voted for another receiver than the witness.
 	witness string           // The receiver of the last batch that it missed.
@@ -47,7 +50,7 @@ func (a *Attendance) Missed(now protocol.Instant, receiver string) {
 		a.since = now
 	}
 	a.rate += (1000 - a.rate) / memory
-	if now.Sub(a.since) >= hiccup {
+	if now.Sub(a.since) >= hiccup+a.Patience {
 		a.listed, a.until = a.rate, now.Add(listedTime)
 	}
 	a.witness = receiver

@@ -173,3 +173,20 @@ func TestATimedEchoIsBelievedHoweverLongItWaited(t *testing.T) {
 		}
 	}
 }
+
+func TestUnderABeatOnlyALongRoundTripIsNews(t *testing.T) {
+	l := newLine()
+	l.Beat = 100 * ms
+	for _, c := range []struct{ way, want time.Duration }{{0, 0}, {40 * ms, 0}, {150 * ms, 150 * ms}, {40 * ms, 40 * ms}} {
+		got := l.run(2*time.Minute, func(e *protocol.Echo) {
+			l.now = l.now.Add(c.way)
+			l.Hear(l.now, "P", &protocol.Echo{Number: e.Number, Answer: true, Way: c.way, Links: 2})
+		})
+		if got != c.want {
+			t.Errorf("at %v it measures %v", c.way, got)
+		}
+	}
+	if l.echoes > 20 {
+		t.Errorf("it sent %d echoes in eight minutes", l.echoes)
+	}
+}

@@ -13,7 +13,7 @@ import (
 const (
 	// An echo wakes two processes, and a large network has thousands of links to measure. So
 	// each is measured seldom, and again soon only while its delay seems to be changing.
-	echoIdle  = 60 * time.Second // While the node has no payments.
+	echoIdle  = 60 * time.Second // While the node has no payments, or so many that they wait longer for beats.
 	echoEvery = 10 * time.Second
 	echoSoon  = 200 * time.Millisecond
 )
@@ -23,6 +23,8 @@ const (
 type Meter struct {
 	// Strain is the node's latest, if it has had any.
 	Strain node.Strain
+	// Beat is the network's. That shows load, under which even the kernel may stamp packets late. So no round trip rises to less than it.
+	Beat time.Duration
 
 	out     *node.Outbox
 	random  *rand.ChaCha8
@@ -130,6 +132,9 @@ func (m *Meter) Hear(now protocol.Instant, from string, e *protocol.Echo) {
 		m.doubt(now, t)
 		return
 	}
+	if known && before < sample && sample < m.Beat {
+		sample = before
+	}
 	changed := t.Add(sample, strain)
 	m.changed = m.changed || changed
 	// A first echo may have waited for a handshake, and a delay that has fallen may fall further.
@@ -169,6 +174,8 @@ func (m *Meter) Ready(now protocol.Instant) {
 
 func (m *Meter) interval() time.Duration {
 	switch {
+	case m.Beat >= protocol.LongestLedgerBeat:
+		return echoIdle
 	case m.wasBusy:
 		return echoEvery
 	case m.busy:

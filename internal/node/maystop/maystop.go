@@ -20,6 +20,7 @@ func init() {
 }
 
 // A Question asks whether the receiver has caught up, just now, with a group that it shares with the sender.
+// From a notary to a replica, it asks whether that ledger has done with a committee for good.
 type Question struct {
 	Poll  protocol.Hash        // Random, so that no earlier answer can pass for this one's.
 	Group protocol.CommitteeID // Zero for the replicas of a ledger.

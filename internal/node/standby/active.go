@@ -40,6 +40,7 @@ func (a *active) Step(now protocol.Instant, from string, input any) {
 	}
 	atHome := slices.Contains(a.replicas, from)
 	a.began = cmp.Or(a.began, now)
+	p.rest.step(input)
 	switch m := input.(type) {
 	case node.Reload:
 		if a.reload(a.core, now, m); p.config.Duty.Second && !p.config.Partnered() {

@@ -47,7 +47,7 @@ func Run(ctx context.Context, c *config.Node, world node.World, run Runner) erro
 			p.Deposed()
 		case r.err != nil && !c.Waits() && c.Connector != nil && p.config.Partnered():
 			slog.Error("it cannot be the active node, so it goes on claiming and stands by again", "node", c.Machine(), "cause", r.err)
-			p.failure = r.err
+			p.failure, p.rest.ousted = r.err, false
 			p.Deposed()
 		case r.err != nil || !over:
 			return r.err

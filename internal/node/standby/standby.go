@@ -23,6 +23,7 @@ type Post struct {
 	leaving  bool         // It has been told to stop.
 	legacy   any          // Of the last spell's core.
 	failure  error        // What ended its last active spell, if that was no successor, until a reload.
+	rest     rest
 }
 
 // An Heir is a core that passes something on from each spell to the next.
@@ -53,7 +54,7 @@ func (p *Post) Begin(bare, core node.Core, end func()) node.Core {
 	if p.config.Waits() {
 		return &waiting{spell: s, core: core, bare: bare.(Understudy)}
 	}
-	p.failure = nil
+	p.failure, p.rest.ousted = nil, true
 	a := &active{spell: s, core: core}
 	a.findHome()
 	return a

@@ -169,3 +169,40 @@ func TestASecondNodeEndsOnceItIsNoLongerListed(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatWasReplacedWhileShortOfCPURestsBeforeItStandsBy(t *testing.T) {
+	const full, starved = node.Strain(2 * time.Millisecond), node.Strain(time.Second)
+	for name, c := range map[string]struct {
+		active, waiting node.Strain
+		want            []time.Duration // After each time that it is replaced.
+	}{
+		"it has CPU to spare": {0, 0, []time.Duration{0, 0, 0}},
+		"its machine is full": {full, full, []time.Duration{2 * time.Second, 4 * time.Second, 8 * time.Second}},
+		"it is starved":       {starved, starved, []time.Duration{16 * time.Second, 30 * time.Second, 30 * time.Second}},
+		"that has passed":     {starved, 0, []time.Duration{1700 * time.Millisecond}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := start(t)
+			offers := func() bool {
+				return slices.ContainsFunc(p.last().duty.Ready(protocol.InstantOf(time.Now())).Send, func(e node.Envelope) bool {
+					_, is := e.Message.(*protocol.StandBy)
+					return is
+				})
+			}
+			for i, want := range c.want {
+				p.takeOver(1)
+				p.tell("", c.active)
+				p.tell("A/0", &protocol.Outranked{})
+				p.tell("A/0", &protocol.Leading{Term: 1})
+				began := time.Now()
+				for !offers() && time.Since(began) < time.Minute {
+					time.Sleep(100 * time.Millisecond)
+					p.tell("", c.waiting)
+				}
+				if took := time.Since(began); took != want {
+					t.Errorf("%s: the rest after takeover %d was %v, and want %v", name, i+1, took, want)
+				}
+			}
+		})
+	}
+}

@@ -55,6 +55,7 @@ func (w *waiting) Step(now protocol.Instant, from string, input any) {
 		w.core.Step(now, from, input)
 		return
 	}
+	p.rest.step(input)
 	switch m := input.(type) {
 	case node.Reload:
 		p.failure = nil
@@ -84,11 +85,16 @@ func (w *waiting) Ready(now protocol.Instant) node.Effects {
 		effects.Jobs = nil
 		return effects
 	}
-	if home := w.home(); home != nil && home.Leader() != "" && !w.standsBy(home) && w.bare.Warm() {
+	home, rest := w.home(), w.post.rest.left(now)
+	if rest == 0 && home != nil && home.Leader() != "" && !w.standsBy(home) && w.bare.Warm() {
 		w.offered, w.session = home, home.Session()
 		w.out.Send(home.Leader(), &protocol.StandBy{})
 	}
-	return w.ready(w.core, now)
+	effects := w.ready(w.core, now)
+	if until := now.Add(rest); rest > 0 && (effects.Wake == 0 || until < effects.Wake) {
+		effects.Wake = until
+	}
+	return effects
 }
 
 // Unready says why the node would not be told to take over, or is nil.
@@ -98,6 +104,9 @@ func (w *waiting) Unready() error {
 	}
 	if err := w.post.failure; err != nil {
 		return fmt.Errorf("its last takeover failed, so mend that and reload it: %w", err)
+	}
+	if w.post.rest.resting {
+		return errors.New("its machine is short of CPU, so it rests before it stands by again")
 	}
 	if !w.standsBy(w.home()) {
 		return fmt.Errorf("it does not yet stand by at its home ledger, %q", w.post.config.HomeLedger())

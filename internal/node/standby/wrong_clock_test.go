@@ -9,9 +9,11 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestAStandbyTakesOverFromANodeWhoseClockIsWrong(t *testing.T) {
+	slow.Medium(t)
 	for _, name := range []string{"A/wallet", "AB"} {
 		for _, ahead := range []time.Duration{time.Hour, -time.Hour} {
 			t.Run(fmt.Sprint(name, " ", ahead), func(t *testing.T) {
@@ -27,7 +29,6 @@ func TestAStandbyTakesOverFromANodeWhoseClockIsWrong(t *testing.T) {
 					return n.Wallet("A").Wait(ctx, o.Sender, o.Key)
 				}
 				paid := func() bool { p, _ := pay(); return p.State == client.Paid }
-				n.Eventually("the connector's nodes to meet", paid)
 				n.Stop(name + "/2") // So that the first is the active one.
 				n.Eventually("a payment", paid)
 				n.Start(name + "/2")

@@ -5,11 +5,14 @@
 package closings
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 	"time"
 
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/closings/closing"
+	"example.com/relay/internal/storage/objects"
 	"example.com/relay/protocol"
 )
 
@@ -24,6 +27,11 @@ type Keeper struct {
 	answering
 	copying
 	lending
+
+	store    objects.Store // Nil unless the archive is in one.
+	onlyCopy bool
+	shipping bool
+	nextShip protocol.Instant
 
 	moving   bool
 	nextMove protocol.Instant
@@ -48,10 +56,13 @@ func (k *Keeper) Configure(archive string, mounted bool, horizon time.Duration, 
 	k.shelf.Archive, k.shelf.Mounted, k.horizon, k.moved, k.nextMove = archive, mounted, horizon, moved, 0
 }
 
+// UseStore has the archive's closings go on to a store. With onlyCopy they then leave this disk.
+func (k *Keeper) UseStore(store objects.Store, onlyCopy bool) { k.store, k.onlyCopy = store, onlyCopy }
+
 // do runs work beside the core, and then what it returns in the core.
 func (k *Keeper) do(work func(closing.Shelf) Done) {
-	shelf := k.shelf
-	k.out.Do(func() (any, error) { return work(shelf), nil })
+	shelf, store := k.shelf, k.store
+	k.out.Do(func() (any, error) { return work(shelf.WithStore(store)), nil })
 }
 
 // Ready starts the work that is due, given both of the notary's clocks. It returns when it next wants a round, or zero.
@@ -60,6 +71,7 @@ func (k *Keeper) Ready(steady, wall protocol.Instant) (wake protocol.Instant) {
 	k.answer()
 	k.copy()
 	k.move(wall)
+	k.ship(wall)
 	return k.lend()
 }
 
@@ -81,10 +93,30 @@ func (k *Keeper) move(wall protocol.Instant) {
 	before := wall.Add(-k.horizon)
 	k.moving = true
 	k.do(func(shelf closing.Shelf) Done {
-		err := shelf.Move(before)
+		err := shelf.Local().Move(before)
 		return func() {
 			k.moving, k.nextMove = false, k.now.Add(min(k.horizon/4, time.Minute))
 			k.note(unmoved, err)
+		}
+	})
+}
+
+// ship is a job of its own, so that nothing else waits for the store.
+func (k *Keeper) ship(wall protocol.Instant) {
+	if k.store == nil || k.shipping || k.now < k.nextShip {
+		return
+	}
+	k.shipping = true
+	onlyCopy, pause := k.onlyCopy, min(k.horizon/4, time.Minute)
+	k.do(func(shelf closing.Shelf) Done {
+		changed, err := shelf.Ship(onlyCopy, uint64(wall), 1+int(pause/time.Second)) // It reads about one a second, however often it looks.
+		return func() {
+			k.shipping, k.nextShip = false, k.now.Add(pause)
+			if k.note(unshipped, err); changed {
+				for _, t := range k.tracks {
+					t.next = 0
+				}
+			}
 		}
 	})
 }
@@ -96,15 +128,17 @@ const (
 	unheld
 	hung
 	unmoved
+	unshipped
 	kindsOfAlarm
 )
 
 var alarmTexts = [kindsOfAlarm]string{
-	unread:  "a ledger waits for a verdict that is only in a closing which this notary cannot read",
-	unkept:  "a closing cannot be written, so the committee's verdicts may stay in the store",
-	unheld:  "this notary is without some of its closings",
-	hung:    "a disk does not answer, so this notary neither checks nor copies its closings",
-	unmoved: "the archive cannot be written, so old closings stay in the data folder",
+	unread:    "a ledger waits for a verdict that is only in a closing which this notary cannot read",
+	unkept:    "a closing cannot be written, so the committee's verdicts may stay in the store",
+	unheld:    "this notary is without some of its closings",
+	hung:      "a disk does not answer, so this notary neither checks nor copies its closings",
+	unmoved:   "the archive cannot be written, so old closings stay in the data folder",
+	unshipped: "the archive's store needs attention, and until then old closings stay in the data folder",
 }
 
 // unreadFor is how long that alarm lasts. A ledger that still waits asks again every few seconds.
@@ -121,7 +155,7 @@ func (k *Keeper) raised(kind int) bool {
 
 // note raises an alarm, or with no cause ends it.
 func (k *Keeper) note(kind int, cause error) {
-	if cause != nil && !k.raised(kind) {
+	if cause != nil && !k.raised(kind) && !errors.Is(cause, context.Canceled) { // The notary is stopping.
 		slog.Error(alarmTexts[kind]+`: see "The archive" in the notary's guide`, "cause", cause)
 	}
 	k.alarms[kind] = alarm{cause, k.now}

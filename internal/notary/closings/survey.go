@@ -1,7 +1,10 @@
 package closings
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"time"
@@ -134,8 +137,9 @@ func (k *Keeper) survey(t *track) {
 	id, moved, s, budget := t.ID, k.moved, t.scrub, scrubBytes/len(k.tracks)
 	k.busy, t.arrived, t.next = true, nil, k.now.Add(min(k.horizon/4, surveyEvery))
 	k.do(func(shelf closing.Shelf) Done {
-		spans, err := shelf.Spans(id, moved)
-		spans = s.sound(shelf, id, spans, budget)
+		spans, err := shelf.Local().Spans(id, moved)
+		stored, unread := shelf.Stored(id) // After that, since a closing is noted there before it is deleted here.
+		spans, err = closing.Merge(append(s.sound(shelf.Local(), id, spans, budget, stored), stored...)), cmp.Or(err, unread)
 		gaps := closing.Gaps(spans, moved)
 		return func() {
 			k.busy, t.surveyed, t.unread, t.scrub, t.latest = false, true, err, s, 0
@@ -155,7 +159,7 @@ func (k *Keeper) survey(t *track) {
 }
 
 // sound returns all but those of some closings that it finds damaged. It is for jobs.
-func (s *scrub) sound(shelf closing.Shelf, id protocol.CommitteeID, spans []closing.Span, budget int) []closing.Span {
+func (s *scrub) sound(shelf closing.Shelf, id protocol.CommitteeID, spans []closing.Span, budget int, stored []closing.Span) []closing.Span {
 	was := *s
 	if *s = (scrub{}); len(spans) > 0 && was.reached >= spans[len(spans)-1].Until {
 		was.reached = 0
@@ -169,12 +173,12 @@ func (s *scrub) sound(shelf closing.Shelf, id protocol.CommitteeID, spans []clos
 		if due {
 			s.reached, budget = span.Until, budget-chunkCost-size
 		}
-		if err != nil {
+		if err != nil && !(len(stored) > 0 && errors.Is(err, fs.ErrNotExist)) { // It may just have left for the store.
 			if s.damaged = append(s.damaged, span); !known {
 				slog.Warn("a closing cannot be read, so the notary will copy it from another member", "cause", err)
 			}
 		}
-		return err != nil
+		return slices.Contains(s.damaged[max(len(s.damaged)-1, 0):], span)
 	})
 }
 

@@ -27,18 +27,22 @@ var (
 
 // Pebble is the Store of a real notary.
 type Pebble struct {
-	db     *pebble.DB
-	open   sync.RWMutex // Held to read by whoever is using db.
-	err    atomic.Pointer[error]
-	failed func(error)
+	db      *pebble.DB
+	open    sync.RWMutex // Held to read by whoever is using db.
+	err     atomic.Pointer[error]
+	failed  func(error)
+	values  values
+	witness witness
+	dropped atomic.Bool // A collection of those has yet to begin.
 
-	damaged atomic.Bool
-	unread  sync.Map // The keys that Try could not read. Pebble searches for the flipped bit at every attempt, which is slow.
+	upgraded atomic.Bool
+	damaged  atomic.Bool
+	unread   sync.Map // The keys that Try could not read. Pebble searches for the flipped bit at every attempt, which is slow.
 }
 
 // Open opens or creates a store. It will call failed at its first failure.
 func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
-	p := &Pebble{failed: failed}
+	p := &Pebble{failed: failed, values: values{disk: disk, dir: dir}}
 	options := &pebble.Options{
 		Logger:       logger{},
 		CacheSize:    48 << 20, // Memtables are charged to it, and must leave room for filters.
@@ -66,7 +70,12 @@ func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
 		return pebble.SpanPolicy{}, end, nil
 	}
 	p.use(func() (err error) {
-		p.db, err = files.OpenPebble(disk, dir, options)
+		if p.db, err = files.OpenPebble(gatedDisk{disk, &p.values}, dir, options); err == nil {
+			err = p.values.open(p.db)
+		}
+		if err == nil {
+			err = p.checkWitness()
+		}
 		if files.Damaged(err) {
 			p.err.CompareAndSwap(nil, new(fmt.Errorf("%w: %w", ErrCorrupt, err)))
 		}
@@ -93,7 +102,7 @@ func (p *Pebble) Try(key []byte) (value []byte) {
 	}
 	p.use(func() (err error) {
 		value, err = p.get(key)
-		if !pebble.IsCorruptionError(err) {
+		if !corrupt(err) {
 			return err
 		}
 		p.unread.Store(string(key), true)
@@ -107,28 +116,29 @@ func (p *Pebble) Try(key []byte) (value []byte) {
 
 func (p *Pebble) Damaged() bool { return p.damaged.Load() }
 
+func (p *Pebble) Upgrade()       { p.upgraded.Store(true) }
+func (p *Pebble) Upgraded() bool { return p.upgraded.Load() }
+
 func (p *Pebble) get(key []byte) ([]byte, error) {
+	p.values.reading.RLock()
+	defer p.values.reading.RUnlock()
 	found, closer, err := p.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	value := bytes.Clone(found)
-	return value, closer.Close()
+	value, err := p.values.read(key, found)
+	return value, errors.Join(err, closer.Close())
 }
+
+func corrupt(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, errValue) }
 
 func (p *Pebble) Scan(prefix []byte, visit func([]byte)) {
 	var values [][]byte
-	p.use(func() error {
-		rows, err := p.db.NewIter(within(prefix))
-		if err != nil {
-			return err
-		}
-		for rows.First(); rows.Valid(); rows.Next() {
-			values = append(values, bytes.Clone(rows.Value()))
-		}
-		return rows.Close()
+	p.walk(within(prefix), func(_, value []byte) bool {
+		values = append(values, value)
+		return true
 	})
 	for _, value := range values {
 		visit(value)
@@ -148,19 +158,36 @@ func (p *Pebble) Any(prefix []byte) (found bool) {
 }
 
 func (p *Pebble) Walk(from, to []byte, visit func(key, value []byte) bool) {
+	p.walk(&pebble.IterOptions{LowerBound: from, UpperBound: to}, visit)
+}
+
+// walk gives its visitor copies of the values.
+func (p *Pebble) walk(bounds *pebble.IterOptions, visit func(key, value []byte) bool) {
 	p.use(func() error {
-		rows, err := p.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+		p.values.reading.RLock()
+		defer p.values.reading.RUnlock()
+		rows, err := p.db.NewIter(bounds)
 		if err != nil {
 			return err
 		}
-		for rows.First(); rows.Valid() && visit(rows.Key(), rows.Value()); rows.Next() {
+		for rows.First(); rows.Valid(); rows.Next() {
+			var value []byte
+			if value, err = p.values.read(rows.Key(), rows.Value()); err != nil || !visit(rows.Key(), value) {
+				break
+			}
 		}
-		return rows.Close()
+		return errors.Join(err, rows.Close())
 	})
 }
 
 func (p *Pebble) Drop(from, to []byte) {
 	p.use(func() error { return p.db.DeleteRange(from, to, pebble.NoSync) })
+	if bulky(to) && !p.dropped.Swap(true) {
+		go p.use(func() error {
+			p.dropped.Store(false)
+			return p.values.collect(p.db)
+		})
+	}
 }
 
 // within bounds an iterator on both sides, or it would read on through deleted rows, and into tables that may be damaged.
@@ -175,7 +202,12 @@ func within(prefix []byte) *pebble.IterOptions {
 }
 
 func (p *Pebble) Write(changes ...Change) {
-	p.use(func() (err error) {
+	p.use(func() error {
+		changes, done, err := p.values.setApart(changes, p.Upgraded())
+		if err != nil {
+			return err
+		}
+		defer done()
 		batch := p.db.NewBatch()
 		for _, c := range changes {
 			if p.Damaged() {
@@ -196,7 +228,11 @@ func (p *Pebble) Write(changes ...Change) {
 
 func (p *Pebble) Sync() error {
 	counts.Syncs.Add(1)
-	p.use(func() error { return p.db.LogData(nil, pebble.Sync) })
+	if p.witness.wanted.Load() {
+		p.use(p.syncWithWitness)
+	} else {
+		p.use(func() error { return p.db.LogData(nil, pebble.Sync) })
+	}
 	return p.Err()
 }
 
@@ -212,6 +248,7 @@ func (p *Pebble) Close() {
 	p.err.CompareAndSwap(nil, &errClosed)
 	p.open.Lock()
 	defer p.open.Unlock()
+	defer p.values.close()
 	defer func() { _ = recover() }() // A store that has failed may fail again.
 	if p.db != nil {
 		_ = p.db.Close() // Whatever mattered was synced.
@@ -236,7 +273,7 @@ func (p *Pebble) fail(err error) {
 	if err == nil {
 		return
 	}
-	if pebble.IsCorruptionError(err) {
+	if corrupt(err) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	} else if !errors.Is(err, wire.ErrTooNew) {
 		err = fmt.Errorf("the disk failed: %w", err)

@@ -43,17 +43,16 @@ type Result struct {
 	Copied, Kept int64    // Bytes that were read from the replica, and that the last backup had already.
 	Unread       int64    // Of those that were kept, the bytes that this run did not check again.
 	Damaged      []string // Files of the last backup that had rotted, and were not kept.
+	Unpruned     error    // Why a store still has older backups.
 }
 
 // Take brings the backup in a folder up to date. It then has all that the replica had synced when Take began.
 // The earlier backup stays until the new one has been opened, and is found to have all that it had.
 func Take(c *config.Node, folder string) (r Result, err error) {
-	from, current, next := c.Resolve(c.Data), filepath.Join(folder, currentDir), filepath.Join(folder, nextDir)
-	if old, err := migrate.Check(vfs.Default, from); err != nil || old {
-		return r, errors.Join(err, fmt.Errorf("%s is of another release: use the program that runs the replica", from))
-	}
-	if _, err := os.Stat(filepath.Join(from, currentDir, historyDir)); err != nil {
-		return r, fmt.Errorf("%s has no ledger to back up: %w", from, err)
+	current, next := filepath.Join(folder, currentDir), filepath.Join(folder, nextDir)
+	from, err := replicaOf(c)
+	if err != nil {
+		return r, err
 	}
 	release, err := claim(folder)
 	if err != nil {
@@ -91,6 +90,18 @@ func Take(c *config.Node, folder string) (r Result, err error) {
 		return r, err
 	}
 	return r, replace(folder, copied.to)
+}
+
+// replicaOf returns the data folder of a replica that this program can back up.
+func replicaOf(c *config.Node) (string, error) {
+	from := c.Resolve(c.Data)
+	if old, err := migrate.Check(vfs.Default, from); err != nil || old {
+		return "", errors.Join(err, fmt.Errorf("%s is of another release: use the program that runs the replica", from))
+	}
+	if _, err := os.Stat(filepath.Join(from, currentDir, historyDir)); err != nil {
+		return "", fmt.Errorf("%s has no ledger to back up: %w", from, err)
+	}
+	return from, nil
 }
 
 // readLast returns the head of the backup in a folder, or nil if there is none. If that file is lost, the backup itself must say.

@@ -20,6 +20,7 @@ import (
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/storage/segment"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -125,6 +126,7 @@ func transfersIn(t *testing.T, folder string) (count uint64) {
 }
 
 func TestEveryBackupOfABusyReplicaHasAllThatWasConfirmedBeforeIt(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	l, folder := newLone(t).start(), t.TempDir()
 	defer l.replica.Close()
@@ -150,6 +152,7 @@ func TestEveryBackupOfABusyReplicaHasAllThatWasConfirmedBeforeIt(t *testing.T) {
 }
 
 func TestAWorseCopyNeverReplacesABackup(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	l, folder, old := newLone(t).start(), t.TempDir(), t.TempDir()
 	l.pay(5)
@@ -188,6 +191,7 @@ func TestAWorseCopyNeverReplacesABackup(t *testing.T) {
 }
 
 func TestATableThatARunningReplicaRemovesIsNotTakenForDamage(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	l, overtaken := newLone(t).start(), false
 	defer l.replica.Close()

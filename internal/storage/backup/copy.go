@@ -32,6 +32,7 @@ type copier struct {
 	wanted            map[string]bool // By this try.
 	copied, kept      int64
 	borrows           bool // It makes only symbolic links to immutable files.
+	links             bool // It makes hard links to those that have stopped growing.
 	storeOnly         bool // The replica is of format 3, whose history is in its store.
 }
 
@@ -230,7 +231,7 @@ func (c *copier) copyHistory(dir string) error {
 
 // immutable reports whether nothing that opens a backup writes to a file.
 func immutable(name string) bool {
-	return slices.Contains([]string{".sst", ".seg", ".extra", ".index"}, filepath.Ext(name))
+	return slices.Contains([]string{".sst", ".seg", ".extra", ".entries", ".index"}, filepath.Ext(name))
 }
 
 func (c *copier) copyFile(name string) error {
@@ -261,6 +262,12 @@ func sameEnds(source *os.File, path string, size int64) bool {
 	return true
 }
 
+// growing reports whether a file may belong to the segment that is open.
+func (c *copier) growing(name string) bool {
+	_, err := os.Stat(filepath.Join(c.from, strings.TrimSuffix(name, filepath.Ext(name))+".seg"))
+	return filepath.Dir(name) != stateDir && filepath.Ext(name) != ".index" && err != nil
+}
+
 // put takes a file with the same name, size, time of change and ends for the same.
 func (c *copier) put(name string, source *os.File, contents io.Reader) error {
 	info, err := source.Stat()
@@ -271,6 +278,10 @@ func (c *copier) put(name string, source *os.File, contents io.Reader) error {
 	if c.borrows && immutable(name) {
 		c.wanted[name] = true
 		return os.Symlink(source.Name(), path)
+	}
+	if c.links && immutable(name) && !c.growing(name) && os.Link(source.Name(), path) == nil {
+		c.wanted[name] = true
+		return nil
 	}
 	same := func(path string) bool {
 		had, err := os.Stat(path)

@@ -12,9 +12,11 @@ import (
 
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestARestoreDoesNotGiveUpEntriesUnaskedForABadBitInTheirLog(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	l, old := newLone(t).start(), t.TempDir()
 	l.pay(20)
@@ -62,6 +64,7 @@ func newAheadOfBackup(t *testing.T, payments int) (l *lone, o ledger.RestoreOpti
 }
 
 func TestARestoreDoesNotPassOverItsOwnLogForWantOfAStore(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, payments := range []int{1, 200} {
 		l, o := newAheadOfBackup(t, payments)
@@ -79,6 +82,7 @@ func TestARestoreDoesNotPassOverItsOwnLogForWantOfAStore(t *testing.T) {
 }
 
 func TestARestoreDoesNotPassOverALongerLogThatWasSetAside(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, cut := range []bool{false, true} {
 		l, o := newAheadOfBackup(t, 20)
@@ -95,6 +99,7 @@ func TestARestoreDoesNotPassOverALongerLogThatWasSetAside(t *testing.T) {
 }
 
 func TestALogThatHasLostItsWitnessDoesNotPassForWhole(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	l, o := newAheadOfBackup(t, 20)
 	folder := filepath.Join(l.Data, currentDir)
@@ -110,6 +115,7 @@ func TestALogThatHasLostItsWitnessDoesNotPassForWhole(t *testing.T) {
 }
 
 func TestACopyThatDoesNotOpenIsNotCalledCutShort(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	l, o := newAheadOfBackup(t, 20)
 	check(errors.Join(os.Remove(filepath.Join(l.Data, currentDir, "log-0")), os.Remove(filepath.Join(l.Data, currentDir, "log-1"))))

@@ -5,10 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 // Replicas close a segment at the same entry, and so within one tick of their file systems' clocks.
 func TestABackupKeepsNoOtherFileForItsNameSizeAndTime(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	l, folder := newLone(t).start(), t.TempDir()
 	defer l.replica.Close()

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/ledger"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // flipBit leaves the file's time as it was.
@@ -59,6 +60,7 @@ func TestVerifyNamesAnyFileOfABackupThatIsChangedOrMissing(t *testing.T) {
 }
 
 func TestVerifyOpensACopyThatHasNoChecksums(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	l := newBackedUp(t)
 	for _, pattern := range []string{"state/*.sst", "state/MANIFEST-*", historyDir + "/*.seg"} {
@@ -75,6 +77,7 @@ func TestVerifyOpensACopyThatHasNoChecksums(t *testing.T) {
 }
 
 func TestARestorePassesOverCopiesThatAreDamagedOrEmpty(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	damaged, marked, sound := t.TempDir(), t.TempDir(), t.TempDir()
 	newBackedUp(t, damaged, marked, sound)
@@ -106,6 +109,7 @@ func TestARestorePassesOverCopiesThatAreDamagedOrEmpty(t *testing.T) {
 }
 
 func TestARestoredLedgerDoesNotReplaceAnotherLedgersBackup(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	own, others := t.TempDir(), t.TempDir()
 	other := newLone(t)
@@ -123,6 +127,7 @@ func TestARestoredLedgerDoesNotReplaceAnotherLedgersBackup(t *testing.T) {
 }
 
 func TestABackupThatHasLostItsHeadIsReplacedOnlyByABetterOne(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	l, folder, old := newLone(t).start(), t.TempDir(), t.TempDir()
 	l.pay(5)
@@ -143,6 +148,7 @@ func TestABackupThatHasLostItsHeadIsReplacedOnlyByABetterOne(t *testing.T) {
 }
 
 func TestABackupIsFoundThoughTheNextWasKilledAtTheSwap(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	folder := t.TempDir()
 	newBackedUp(t, folder)
@@ -167,6 +173,7 @@ func TestABackupThatCannotBeLookedAtIsKept(t *testing.T) {
 }
 
 func TestARestoreDoesNotGiveUpALongerLogForItsDamage(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	l, old := newLone(t).start(), t.TempDir()
 	l.pay(20)
@@ -188,6 +195,7 @@ func TestARestoreDoesNotGiveUpALongerLogForItsDamage(t *testing.T) {
 }
 
 func TestARestoredFolderAndItsBackupsAreSound(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	first, second := t.TempDir(), t.TempDir()
 	l := newBackedUp(t, first)
@@ -202,6 +210,7 @@ func TestARestoredFolderAndItsBackupsAreSound(t *testing.T) {
 }
 
 func TestARestoreMendsTheLongestLogFromAnOlderBackup(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	l, old := newLone(t).start(), t.TempDir()
 	l.pay(20)
@@ -218,6 +227,7 @@ func TestARestoreMendsTheLongestLogFromAnOlderBackup(t *testing.T) {
 }
 
 func TestARestoreDoesNotGiveUpALongerLogThatDoesNotOpen(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, pattern := range []string{historyDir + "/*.seg", stateDir + "/*.sst"} {
 		l, old := newLone(t).start(), t.TempDir()

@@ -1,9 +1,10 @@
 // Package localcopy keeps a wallet's or a connector's latest records of some kind on its own disk, since they are needed only when a ledger is lost.
-// Nothing waits for a write, so a disk that fails or hangs holds up no payment.
+// No core waits for a write, so a disk that fails or hangs holds up no payment.
 package localcopy
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -31,9 +32,10 @@ const (
 
 // A Jotter has two files. When the younger is full it replaces the older. The zero value keeps nothing.
 type Jotter struct {
-	disk vfs.FS
-	path string
-	full int64
+	disk  vfs.FS
+	path  string
+	full  int64
+	stake string // What a restore may cost without the records, if not a universal payment.
 
 	waiting  []byte
 	written  []byte // What the last job was given.
@@ -132,7 +134,7 @@ func (j *Jotter) Ready(now protocol.Instant, out *node.Outbox) {
 
 func (j *Jotter) report(err error) {
 	if err != nil && !j.failing {
-		slog.Warn("a file of signatures cannot be used, so a restore may lose a universal payment", "file", j.path, "error", err)
+		slog.Warn("a file cannot be used, so a restore may "+cmp.Or(j.stake, "lose a universal payment"), "file", j.path, "error", err)
 	}
 	j.failing = err != nil
 }

@@ -34,13 +34,25 @@ func (a *Archive) Adopt(volume string, how Adoption) error {
 	if err := files.MakeDir(d.disk, d.dir); err != nil {
 		return err
 	}
-	return files.Replace(d.disk, d.path(volume), fmt.Appendf(nil, adoptionFormat, how.History, how.Era, how.Vouched))
+	return files.Replace(d.disk, d.path(original(volume)), fmt.Appendf(nil, adoptionFormat, how.History, how.Era, how.Vouched))
+}
+
+// readAdoption returns nil if a volume has none, in the archive or with its stored copy.
+func (a *Archive) readAdoption(volume string) ([]byte, error) {
+	text, err := files.Read(a.disk, a.within(adoptedFolder).path(original(volume)))
+	if d := a.volume(volume); errors.Is(err, fs.ErrNotExist) && IsCopy(volume) {
+		text, err = files.Read(d.disk, d.path(adoptionFile))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return text, err
 }
 
 // adoption is zero if a volume has none that is sound, and for a history.
 func (a *Archive) adoption(volume, history string) (how Adoption, _ error) {
-	text, err := files.Read(a.disk, a.within(adoptedFolder).path(volume))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	text, err := a.readAdoption(volume)
+	if err != nil {
 		return how, err
 	}
 	if _, err := fmt.Sscanf(string(text), adoptionFormat, &how.History, &how.Era, &how.Vouched); err != nil || how.History != history {
@@ -50,7 +62,7 @@ func (a *Archive) adoption(volume, history string) (how Adoption, _ error) {
 }
 
 func (a *Archive) provenSeal(v Volume, reader Signer) (*seal, error) {
-	s, err := a.ownSeal(a.within(v.Name), v.Name, reader)
+	s, err := a.ownSeal(a.volume(v.Name), v.Name, reader)
 	if err != nil || strings.Contains(s.Subject, inHistory) {
 		return s, err
 	}
@@ -64,6 +76,7 @@ func (a *Archive) provenSeal(v Volume, reader Signer) (*seal, error) {
 // A Provenance is what a volume's seal and its adoption say of it.
 type Provenance struct {
 	Previous, Digest protocol.Hash // Of the chain of frames, before it and with it.
+	Subject          string        // With its history and its era.
 	Named            bool          // Its seal names the history,
 	Era              string        // and perhaps an era.
 	Adopted          Adoption
@@ -71,11 +84,11 @@ type Provenance struct {
 
 // ProvenanceOf fails as CheckSeal does, but never with ErrUnproven.
 func (a *Archive) ProvenanceOf(v Volume, reader Signer) (p Provenance, _ error) {
-	s, err := a.ownSeal(a.within(v.Name), v.Name, reader)
+	s, err := a.ownSeal(a.volume(v.Name), v.Name, reader)
 	if err != nil {
 		return p, err
 	}
-	p = Provenance{Previous: s.Previous, Digest: s.Digest, Named: strings.Contains(s.Subject, inHistory)}
+	p = Provenance{Previous: s.Previous, Digest: s.Digest, Subject: s.Subject, Named: strings.Contains(s.Subject, inHistory)}
 	_, p.Era, _ = strings.Cut(s.Subject, inEra)
 	p.Adopted, err = a.adoption(v.Name, reader.History)
 	return p, err

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,8 +23,12 @@ import (
 // Every method may wait for a slow disk, so none is for a core. Only one goroutine at a time may call those that write.
 type Archive struct {
 	folder
-	subject string
-	move    *move // Nil unless a volume is half made.
+	subject  string
+	move     *move                  // Nil unless a volume is half made.
+	fold     *fold                  // Likewise.
+	unfolded map[string]bool        // The volumes that Fold has passed over.
+	beyond   atomic.Pointer[beyond] // Nil unless some are in a store.
+	changes  atomic.Uint64
 }
 
 // NewArchive touches no file. The subject says whose history it is, and is in every seal.
@@ -46,9 +52,12 @@ func volumeName(s *Summary) string {
 	return fmt.Sprintf("%s-%d-%d-%08x", s.Latest.Add(time.Second-time.Microsecond).Time().UTC().Format(volumeTime), s.After, s.Last, s.stamp()>>32)
 }
 
+// NameAt sorts before the name of each volume that ends at a time or later.
+func NameAt(t protocol.Instant) string { return t.Time().UTC().Format(volumeTime) }
+
 func parseVolume(name string) (v Volume, ok bool) {
 	var stamp uint32
-	date, rest, _ := strings.Cut(name, "-")
+	date, rest, _ := strings.Cut(original(name), "-")
 	at, err := time.Parse(volumeTime, date)
 	_, _ = fmt.Sscanf(rest, "%d-%d-%x", &v.After, &v.Last, &stamp)
 	v.Name, v.Latest = name, protocol.Instant(at.UnixMicro())
@@ -56,7 +65,19 @@ func parseVolume(name string) (v Volume, ok bool) {
 }
 
 // Volumes lists those that are there now, in order of their beginnings.
-func (a *Archive) Volumes() (volumes []Volume, _ error) {
+func (a *Archive) Volumes() ([]Volume, error) {
+	volumes, err := a.volumesHere()
+	if b := a.beyond.Load(); b != nil {
+		if errors.Is(err, fs.ErrNotExist) { // Nothing has come this way yet.
+			err = nil
+		}
+		volumes, err = append(volumes, b.volumes...), cmp.Or(err, b.err)
+		slices.SortFunc(volumes, compareVolumes)
+	}
+	return slices.Compact(volumes), err
+}
+
+func (a *Archive) volumesHere() (volumes []Volume, _ error) {
 	names, err := a.disk.List(a.dir)
 	for _, name := range names {
 		if v, ok := parseVolume(name); ok {
@@ -143,6 +164,11 @@ func (s *seal) identity() protocol.PublicKey {
 	return s.Key
 }
 
+// SameFirm reports whether an entry shows a key to be of this node's firm, or this one has no signed entry.
+func (s *Signer) SameFirm(entry *protocol.Entry, key protocol.PublicKey) bool {
+	return s.Firm.Signature == protocol.Signature{} || (&seal{Firm: *entry, Key: key}).identity() == s.Firm.Identity
+}
+
 // readSeal reads that of a volume's folder, and checks that it is signed, and for a volume of this name.
 func (d folder) readSeal(name string) (*seal, error) {
 	s, path := new(seal), d.path(sealFile)
@@ -156,7 +182,7 @@ func (d folder) readSeal(name string) (*seal, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	case err != nil, !s.Key.Signed(s.statement(), s.Signature), slices.ContainsFunc(s.Files, foreign):
 		return nil, damaged(path, "does not match its signature")
-	case volumeName(&s.Summary) != name:
+	case volumeName(&s.Summary) != original(name):
 		return nil, damaged(path, "is that of the volume "+volumeName(&s.Summary))
 	}
 	return s, nil
@@ -164,7 +190,7 @@ func (d folder) readSeal(name string) (*seal, error) {
 
 func (a *Archive) ownSeal(d folder, name string, by Signer) (*seal, error) {
 	s, err := d.readSeal(name)
-	if err == nil && (!sameSubject(s.Subject, a.subject+inHistory+by.History) || by.Firm.Signature != protocol.Signature{} && s.identity() != by.Firm.Identity) {
+	if err == nil && (!sameSubject(s.Subject, a.subject+inHistory+by.History) || !by.SameFirm(&s.Firm, s.Key)) {
 		err = damaged(d.dir, "belongs to another history")
 	}
 	return s, err
@@ -179,7 +205,7 @@ func (a *Archive) CheckSeal(v Volume, reader Signer) error {
 
 // Open returns a volume that passes CheckSeal, as a log that can only be read, and must be closed.
 func (a *Archive) Open(v Volume, reader Signer) (*Log, error) {
-	d := a.within(v.Name)
+	d := a.volume(v.Name)
 	s, err := a.provenSeal(v, reader)
 	if err != nil {
 		return nil, err
@@ -199,13 +225,13 @@ func (a *Archive) Open(v Volume, reader Signer) (*Log, error) {
 
 func isExtra(name string) bool { return strings.HasSuffix(name, extraSuffix) }
 
-// Shed removes the extras of the volumes that end between two times. It is all that ever leaves an archive but by its operator's hand.
+// Shed removes the extras of the folder's volumes that end between two times.
 func (a *Archive) Shed(from, before protocol.Instant) error {
-	volumes, err := a.Volumes()
+	volumes, err := a.volumesHere()
 	for _, v := range volumes {
 		if d := a.within(v.Name); err == nil && from <= v.Latest && v.Latest < before {
 			var names []string
-			if names, err = d.disk.List(d.dir); err == nil {
+			if names, err = files.List(d.disk, d.dir); err == nil { // It may just have left for the store.
 				slices.Sort(names)
 				err = d.remove(slices.DeleteFunc(names, func(name string) bool { return !isExtra(name) }))
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -87,6 +88,7 @@ func TestALogThatArchivesStaysSmallAndLosesNothing(t *testing.T) {
 }
 
 func TestThePowerIsCutAtEachStepOfArchiving(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	type cut struct {
 		disk *vfs.MemFS
@@ -183,6 +185,7 @@ func TestDamageIsNotSealed(t *testing.T) {
 }
 
 func TestVerifyingAnArchiveFindsAChangedMissingOrSwappedFile(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	build := func(seed uint64, by Signer) *vfs.MemFS {
 		disk := vfs.NewCrashableMem()

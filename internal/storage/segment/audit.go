@@ -1,7 +1,9 @@
 package segment
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -49,7 +51,9 @@ func VerifyArchive(disk vfs.FS, dirs []string, want Expected) (found Findings, _
 	found.Last = want.After
 	for _, v := range all {
 		s, err := v.readSeal(v.Name)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) && IsCopy(v.Name) {
+			continue // Its upload has not ended. If it has lost its seal instead, that leaves a gap.
+		} else if err != nil {
 			return found, err
 		}
 		if found.Volumes++; found.Volumes == 1 {

@@ -19,11 +19,13 @@ import (
 // A segment's file has a frame for each block. Closing it adds a table of the frames, a filter, a table of the keys, and a footer.
 // A merged index has no frames, and its first table has its segments' digests. docs/formats.md has the bytes.
 const (
-	openSuffix   = ".open"
-	closedSuffix = ".seg"
-	extraSuffix  = ".extra"
-	indexSuffix  = ".index"
-	newSuffix    = ".new" // An index that is being merged.
+	openSuffix    = ".open"
+	closedSuffix  = ".seg"
+	extraSuffix   = ".extra"
+	entriesSuffix = ".entries" // A Lender.
+	wholeSuffix   = ".whole"   // What takes the place of that, in a volume that has been folded.
+	indexSuffix   = ".index"
+	newSuffix     = ".new" // An index that is being merged.
 )
 
 func init() { wire.Stored[footer]("segment footer", 1) }
@@ -98,16 +100,16 @@ func (d folder) path(name string) string { return d.disk.PathJoin(d.dir, name) }
 // A file is a segment or an index, opened.
 type file struct {
 	footer
-	path        string
-	data, extra vfs.File
+	path                 string
+	data, extra, entries vfs.File
 }
 
 func damaged(path, what string) error { return fmt.Errorf("%w: %s %s", ErrDamaged, path, what) }
 
 func missing(path string) error { return fmt.Errorf("%w: %s is missing", ErrMissing, path) }
 
-func (d folder) openFile(name string) (vfs.File, error) {
-	f, err := d.disk.Open(d.path(name))
+func (d folder) openFile(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.disk.Open(d.path(name), options...)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, missing(d.path(name))
 	}
@@ -163,15 +165,19 @@ func readAt(f vfs.File, path string, into []byte, at uint64) error {
 	return err
 }
 
-func (f *file) close() { closeAll(&f.data, &f.extra) }
+func (f *file) close() { closeAll(&f.data, &f.extra, &f.entries) }
 
-// A frame is a header, a block's data, and the SHA-256 of its extra if it has one. These are the header's fields.
+// A frame is a header, a block's loans if it has a lender, its data, and the SHA-256 of its extra if it has one. These are the header's fields.
 type frame []byte
 
 const headerSize = 40
 
+// withLoans is a bit of the length of the data, which then counts them.
+const withLoans = 1 << 31
+
 func (f frame) sum() uint32            { return order.Uint32(f) } // Of the rest of the frame.
-func (f frame) dataSize() int          { return int(order.Uint32(f[4:])) }
+func (f frame) dataSize() int          { return int(order.Uint32(f[4:]) &^ withLoans) }
+func (f frame) hasLoans() bool         { return order.Uint32(f[4:])&withLoans != 0 }
 func (f frame) number() uint64         { return order.Uint64(f[8:]) }
 func (f frame) time() protocol.Instant { return protocol.Instant(order.Uint64(f[16:])) }
 func (f frame) extraAt() uint64        { return order.Uint64(f[24:]) }
@@ -180,11 +186,26 @@ func (f frame) extraSum() uint32       { return order.Uint32(f[36:]) }
 
 func frameSize(data, extra int) int { return headerSize + data + min(extra, 1)*sha256.Size }
 
+// dataSize is that of a block's frame.
+func (b *Block) dataSize() int {
+	if b.Lender == nil {
+		return len(b.Data)
+	}
+	return 4 + loanSize*len(b.Loans) + len(b.Data)
+}
+
+func (b *Block) frameSize() int { return frameSize(b.dataSize(), len(b.Extra)) }
+
 func appendFrame(to []byte, b *Block, extraAt uint64) []byte {
 	start := len(to)
-	to = order.AppendUint32(order.AppendUint32(to, 0), uint32(len(b.Data)))
+	to = order.AppendUint32(order.AppendUint32(to, 0), uint32(b.dataSize()))
 	to = order.AppendUint64(order.AppendUint64(order.AppendUint64(to, b.Number), uint64(b.Time)), extraAt)
-	to = append(order.AppendUint32(order.AppendUint32(to, uint32(len(b.Extra))), checksum(b.Extra)), b.Data...)
+	to = order.AppendUint32(order.AppendUint32(to, uint32(len(b.Extra))), checksum(b.Extra))
+	if b.Lender != nil {
+		order.PutUint32(to[start+4:], uint32(b.dataSize())|withLoans)
+		to = appendLoans(to, b.Loans)
+	}
+	to = append(to, b.Data...)
 	if len(b.Extra) > 0 {
 		digest := sha256.Sum256(b.Extra)
 		to = append(to, digest[:]...)
@@ -220,7 +241,10 @@ func (f *file) readFrame(at uint64, b *Block) (header frame, body []byte, err er
 	if crc32.Update(checksum(header[4:]), castagnoli, body) != header.sum() || header.number() == 0 {
 		return nil, nil, damaged(f.path, fmt.Sprint("fails its checksum at byte ", at))
 	}
-	*b = Block{Number: header.number(), Time: header.time(), Data: body[:header.dataSize()], Extra: b.Extra[:0]}
+	*b = Block{Number: header.number(), Time: header.time(), Data: body[:header.dataSize()], Extra: b.Extra[:0], Loans: b.Loans[:0]}
+	if header.hasLoans() && !b.takeLoans() {
+		return nil, nil, damaged(f.path, fmt.Sprint("has a bad length at byte ", at))
+	}
 	return header, body, nil
 }
 

@@ -26,6 +26,9 @@ func (l *Log) Unflushed() (bytes int, closes bool) {
 	for _, p := range l.parts {
 		for _, b := range p.unwritten {
 			bytes += len(b.Data) + len(b.Extra)
+			for _, data := range b.Brings {
+				bytes += len(data)
+			}
 		}
 	}
 	return bytes, len(l.parts) > 1
@@ -83,12 +86,15 @@ func (l *Log) write(b *batch) error {
 	if len(b.blocks) == 0 && !b.full {
 		return nil
 	}
+	if err := errors.Join(l.link(b), l.writeLoans(b)); err != nil {
+		return err
+	}
 	if err := l.makeWritable(p, s); err != nil {
 		return err
 	}
 	at, extraAt := s.Size, s.Extra
 	for _, block := range b.blocks {
-		at, extraAt = at-uint64(frameSize(len(block.Data), len(block.Extra))), extraAt-uint64(len(block.Extra))
+		at, extraAt = at-uint64(block.frameSize()), extraAt-uint64(len(block.Extra))
 	}
 	var frame []byte
 	hasExtras := extraAt < s.Extra
@@ -210,7 +216,7 @@ func (l *Log) Unsaved() (blocks, extras int) {
 	for _, p := range l.parts {
 		blocks += perKey*p.heads.len + perLink*len(p.links)
 		for _, b := range p.unwritten {
-			blocks, extras = blocks+frameSize(len(b.Data), len(b.Extra)), extras+len(b.Extra)
+			blocks, extras = blocks+b.frameSize(), extras+len(b.Extra)
 		}
 	}
 	return blocks, extras

@@ -108,13 +108,18 @@ func (a *Archive) step(m *move, by Signer) error {
 			return err
 		}
 	}
-	s := &m.seal
-	s.Subject, s.Firm, s.Key = by.qualify(a.subject), *by.Firm, key
-	s.Signature = by.Key.Sign(s.statement())
-	if err := files.Replace(a.disk, to.path(sealFile), wire.Encode(s)); err != nil {
+	m.seal.Subject = by.qualify(a.subject)
+	if err := m.seal.write(to, by); err != nil {
 		return err
 	}
 	return a.finish(to, name)
+}
+
+// write signs a seal, and saves it.
+func (s *seal) write(to folder, by Signer) error {
+	s.Firm, s.Key = *by.Firm, by.Key.Public()
+	s.Signature = by.Key.Sign(s.statement())
+	return files.Replace(to.disk, to.path(sealFile), wire.Encode(s))
 }
 
 // begin makes an empty folder for a volume. The archive's own must be there: it may be on a disk that is not mounted.
@@ -165,7 +170,7 @@ func (a *Archive) setAside(name, why string) error {
 func (m *move) putSegment(index uint64, to folder) error {
 	l, name := m.log, nameOf(index, m.afters[0], closedSuffix)
 	m.afters = m.afters[1:]
-	var extra string
+	var extra, entries string
 	var lost error // Why the extras could not be read.
 	err := l.checkClosed(name, func(f *file) error {
 		if f.Index != index || f.Previous != m.digest || len(m.afters) == 0 && f.Digest != m.seal.Digest {
@@ -175,10 +180,17 @@ func (m *move) putSegment(index uint64, to folder) error {
 			extra = f.name(extraSuffix)
 		}
 		var b Block
+		sound := soundLoans{}
 		for at := uint64(0); at < f.Size; {
 			header, body, err := f.readFrame(at, &b)
+			if err == nil {
+				err = sound.check(l.folder, f, &b)
+			}
 			if err != nil {
 				return err
+			}
+			if header.hasLoans() {
+				entries = f.name(entriesSuffix)
 			}
 			if at += uint64(len(header) + len(body)); extra != "" && lost == nil {
 				lost = l.readExtra(f, header, &b)
@@ -186,6 +198,9 @@ func (m *move) putSegment(index uint64, to folder) error {
 		}
 		return nil
 	})
+	if err == nil && entries != "" {
+		err = m.put(entries, to)
+	}
 	if err != nil {
 		return err
 	}
@@ -308,7 +323,7 @@ func (l *Log) Release() {
 			l.left = append(l.left, r.name)
 		}
 		for index := r.first; index < r.end(); index++ {
-			l.left = append(l.left, l.name(index, extraSuffix), l.name(index, closedSuffix))
+			l.left = append(l.left, l.name(index, extraSuffix), l.name(index, entriesSuffix), l.name(index, closedSuffix))
 		}
 		l.runs, l.afters, l.first = slices.Delete(l.runs, 0, 1), slices.Delete(l.afters, 0, int(r.count)), r.end()
 	}

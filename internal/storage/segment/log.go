@@ -31,11 +31,15 @@ var ErrMissing = fmt.Errorf("%w", ErrDamaged)
 
 // A Block is what is written, checked and read as one.
 type Block struct {
-	Number uint64 // Above zero, and above that of the block before.
-	Time   protocol.Instant
-	Keys   []uint64 // By which Lookup finds it. Read leaves them out.
-	Data   []byte
-	Extra  []byte // Optional. It is kept in a file of its own, until that is shed.
+	Number  uint64 // Above zero, and above that of the block before.
+	Time    protocol.Instant
+	Keys    []uint64 // By which Lookup finds it. Read leaves them out.
+	Data    []byte
+	Extra   []byte   // Optional. It is kept in a file of its own, until that is shed.
+	Loans   []Loan   // Optional. They are never shed.
+	Lender  *Lender  // Of those. Read leaves it out.
+	Brings  [][]byte // If that is from Collect, the bytes of each loan that no earlier block has had.
+	Segment uint64   // The index of its own. Only Read fills it in.
 
 	lent bool // Its slices are the log's.
 }
@@ -88,6 +92,8 @@ type Log struct {
 	added   int       // Keys, since the last flush.
 	cursor  cursor
 	numbers []uint64
+	unused  *Lender
+	folded  []uint64 // The segments whose blocks are read from another file.
 
 	merges []*merge // Only a flush's job uses them.
 }
@@ -129,7 +135,7 @@ func (l *Log) Last() uint64 {
 	return l.open().Last
 }
 
-// Add appends a block, which can be read at once, and is durable after the next flush. It keeps Data and Extra.
+// Add appends a block, which can be read at once, and is durable after the next flush. It keeps all its slices but Keys.
 func (l *Log) Add(b Block) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -137,13 +143,23 @@ func (l *Log) Add(b Block) {
 	if b.Number <= p.Last {
 		panic(fmt.Sprintf("segment: block %d follows block %d", b.Number, p.Last))
 	}
-	if b.Time.Sub(p.Earliest).Abs() >= l.limits.Span {
+	switch {
+	case b.Lender == nil && b.Time.Sub(p.Earliest).Abs() >= l.limits.Span:
 		l.seal()
+	case b.Lender != nil && b.Lender == l.unused:
+		l.seal()
+		l.open().lender, l.open().entries, l.unused = b.Lender, b.Lender.file, nil
+	case b.Lender != nil && b.Lender != p.lender:
+		panic(fmt.Sprintf("segment: block %d has the lender of an earlier segment", b.Number))
 	}
 	p, l.added = l.open(), l.added+len(b.Keys)
-	if p.add(b); p.Size >= l.limits.Bytes || p.Extra >= extraRatio*l.limits.Bytes {
+	if p.add(b); b.Lender == nil && l.filled(p) {
 		l.seal()
 	}
+}
+
+func (l *Log) filled(p *part) bool {
+	return p.Size >= l.limits.Bytes || p.Extra >= extraRatio*l.limits.Bytes
 }
 
 // Seal has the next block begin a segment.
@@ -196,7 +212,7 @@ func (l *Log) Drop(after uint64) error {
 	}
 	for _, p := range l.parts[keep:] {
 		p.close()
-		l.garbage = append(l.garbage, p.name(openSuffix), p.name(extraSuffix))
+		l.garbage = append(l.garbage, p.name(openSuffix), p.name(extraSuffix), p.name(entriesSuffix))
 	}
 	l.parts = append(l.parts[:keep], newPart(Summary{Index: start.Index, After: after, Last: after, Previous: start.Previous, Digest: start.Previous, Hole: start.Hole}))
 	return nil
@@ -211,7 +227,7 @@ func (l *Log) dropClosed(from uint64) {
 		return r.end() > from
 	})
 	for index := from; index < l.closed(); index++ {
-		l.garbage = append(l.garbage, l.name(index, closedSuffix), l.name(index, extraSuffix))
+		l.garbage = append(l.garbage, l.name(index, closedSuffix), l.name(index, extraSuffix), l.name(index, entriesSuffix))
 	}
 	l.afters, l.sure = l.afters[:from-l.first], [2]uint64{min(l.sure[0], from), min(l.sure[1], from)}
 	l.coverRest()
@@ -238,6 +254,7 @@ func (l *Log) Close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.closeFiles()
+	l.closeUnused()
 	for _, p := range l.parts {
 		p.close()
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/relay/internal/storage/files"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -150,6 +151,7 @@ func TestALogAnswersAsAListWould(t *testing.T) {
 
 // That takes in every step of closing a segment, of merging indexes, and of shedding.
 func TestThePowerIsCutBeforeEachWrite(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	type cut struct {
 		disk *vfs.MemFS

@@ -36,7 +36,7 @@ func (a *Archive) Lend(at Place, size int) (Piece, error) {
 	if _, ok := parseVolume(at.Volume); !ok {
 		return Piece{}, fmt.Errorf("%q is not the name of a volume", at.Volume)
 	}
-	d := a.within(at.Volume)
+	d := a.volume(at.Volume)
 	names, err := d.disk.List(d.dir)
 	names = slices.DeleteFunc(names, func(name string) bool { return !inVolume(name) })
 	slices.Sort(names)

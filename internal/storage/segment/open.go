@@ -78,7 +78,7 @@ func parseName(name string) (a, b uint64, suffix string, ours bool) {
 	a, errA := strconv.ParseUint(first, 10, 64)
 	b, errB := strconv.ParseUint(second, 10, 64)
 	suffix = "." + suffix
-	return a, b, suffix, errA == nil && errB == nil && slices.Contains([]string{openSuffix, closedSuffix, extraSuffix, indexSuffix, indexSuffix + newSuffix}, suffix)
+	return a, b, suffix, errA == nil && errB == nil && slices.Contains([]string{openSuffix, closedSuffix, extraSuffix, entriesSuffix, wholeSuffix, indexSuffix, indexSuffix + newSuffix}, suffix)
 }
 
 // take reports whether there is such a file, and keeps it.
@@ -102,6 +102,9 @@ func (l *Log) findClosed(found listing, count uint64) error {
 func (l *Log) keepClosed(found listing, after uint64) {
 	index := l.closed()
 	l.afters = append(l.afters, after)
+	if found.take(l.name(index, entriesSuffix)); found.take(l.name(index, wholeSuffix)) {
+		l.folded = append(l.folded, index)
+	}
 	if found.take(l.name(index, closedSuffix)); index >= l.shed {
 		found.take(l.name(index, extraSuffix))
 	}
@@ -124,7 +127,13 @@ func (l *Log) reopen(found listing, keysOf KeysOf) (err error) {
 			return err
 		}
 	}
-	return p.scan(func(at uint64, _ frame, _ []byte, b *Block) error {
+	return p.scan(func(at uint64, header frame, _ []byte, b *Block) error {
+		if at == 0 && header.hasLoans() {
+			found.take(p.name(entriesSuffix))
+			if err := l.openEntries(&p.file); err != nil {
+				return err
+			}
+		}
 		keys, err := keysOf(b.Data)
 		p.index(b.Number, at, keys)
 		return err
@@ -140,7 +149,8 @@ func (l *Log) findAhead(found listing) error {
 		} else if err != nil {
 			return err
 		}
-		if f.close(); f.Index != p.Index || f.Previous != p.Digest || f.Extra > 0 && !found.spare[p.name(extraSuffix)] {
+		borrows, err := f.borrows()
+		if f.close(); err != nil || borrows && !found.spare[p.name(entriesSuffix)] || f.Index != p.Index || f.Previous != p.Digest || f.Extra > 0 && !found.spare[p.name(extraSuffix)] {
 			return nil
 		}
 		l.keepClosed(found, p.After)

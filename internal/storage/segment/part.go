@@ -15,6 +15,8 @@ type part struct {
 	links     []link
 	unwritten []Block // The last of its blocks.
 	reopened  bool    // It was found at a start, and its files can only be read.
+	lender    *Lender // Nil unless it has one, and was begun in this process.
+	linked    bool    // That has its second name.
 }
 
 type link struct{ frame, previous uint32 }
@@ -29,7 +31,7 @@ func (p *part) add(b Block) {
 		p.Earliest = b.Time
 	}
 	b.Keys, p.Last, p.Earliest, p.Latest = nil, b.Number, min(p.Earliest, b.Time), max(p.Latest, b.Time)
-	p.Size, p.Extra = p.Size+uint64(frameSize(len(b.Data), len(b.Extra))), p.Extra+uint64(len(b.Extra))
+	p.Size, p.Extra = p.Size+uint64(b.frameSize()), p.Extra+uint64(len(b.Extra))
 	p.unwritten = append(p.unwritten, b)
 }
 

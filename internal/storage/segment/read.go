@@ -96,6 +96,10 @@ func (l *Log) openSegment(index uint64) (*file, error) {
 		f.close()
 		return nil, damaged(f.path, misplaced)
 	}
+	if err == nil && slices.Contains(l.folded, index) {
+		f.close()
+		return l.openSpan(l.name(index, wholeSuffix), index, index+1)
+	}
 	return f, err
 }
 
@@ -151,6 +155,13 @@ func (l *Log) locate(number uint64, backward bool) (f *file, unwritten *Block, f
 		return nil, nil, frame, err
 	}
 	c := &l.cursor
+	if c.err == nil && c.table == &f.Frames && len(c.pairs) > 0 && c.pairs[0].key <= number && number <= c.pairs[len(c.pairs)-1].key { // A walk stays on one page for long.
+		i, exact := slices.BinarySearchFunc(c.pairs, number, func(p pair, n uint64) int { return cmp.Compare(p.key, n) })
+		if backward && !exact {
+			i--
+		}
+		return f, nil, c.pairs[i], nil
+	}
 	if c.seek(f, &f.Frames, bound(number, 0, f.Size, backward), backward); c.valid() {
 		return f, nil, c.pair(), nil
 	} else if c.err == nil && !backward {
@@ -179,19 +190,50 @@ func (l *Log) Read(number uint64, b *Block) (bool, error) {
 		return false, err
 	}
 	if u := unwritten; u != nil {
-		*b = Block{Number: u.Number, Time: u.Time, Data: u.Data, Extra: u.Extra, lent: true}
+		*b = Block{Number: u.Number, Time: u.Time, Data: u.Data, Extra: u.Extra, Loans: u.Loans, Segment: f.Index, lent: true}
 		return true, nil
 	} else if b.lent {
 		*b = Block{}
 	}
 	header, _, err := f.readFrame(at.value, b)
-	if err == nil && b.Number != at.key {
+	if b.Segment = f.Index; err == nil && b.Number != at.key {
 		err = damaged(f.path, fmt.Sprint("has the wrong block at byte ", at.value))
 	}
 	if err == nil && f.Index >= l.shed {
 		err = l.readExtra(f, header, b)
 	}
 	return err == nil, err
+}
+
+// Peek returns up to so many bytes from the start of a block's data, or none if that fails. They are not checked, so their reader needs
+// a checksum of its own. It uses the room again.
+func (l *Log) Peek(number uint64, size int, room *[]byte) []byte {
+	const usual = 1 << 10 // A header, and some loans.
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if number <= l.after(l.first) || number > l.open().Last {
+		return nil
+	}
+	f, unwritten, at, err := l.locate(number, false)
+	if err != nil || at.key != number {
+		return nil
+	} else if unwritten != nil {
+		return unwritten.Data[:min(size, len(unwritten.Data))]
+	}
+	read := func(from uint64, size int) []byte {
+		if *room = resize(*room, int(min(uint64(size), f.Size-min(from, f.Size)))); f.read(*room, from) != nil {
+			return nil
+		}
+		return *room
+	}
+	start, data := uint64(headerSize), read(at.value, usual+size)
+	if len(data) >= headerSize+4 && frame(data).hasLoans() {
+		start += 4 + loanSize*uint64(order.Uint32(data[headerSize:]))
+	}
+	if start > usual {
+		return read(at.value+start, size)
+	}
+	return data[min(int(start), len(data)):min(int(start)+size, len(data))]
 }
 
 // Lookup appends the numbers, from low to high or backward, of the blocks that have a key. It stops when the slice is at its capacity.

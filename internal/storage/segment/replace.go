@@ -22,19 +22,26 @@ func ReplaceDamaged(disk vfs.FS, dir string, others []string, keysOf KeysOf) (re
 		if extra := nameOf(index, found.afters[index], extraSuffix); found.spare[extra] {
 			names = append(names, extra)
 		}
+		extras := len(names) > 1
 		read := func(in folder) (s Summary, err error) {
 			f, err := in.openClosed(names[0])
 			if err != nil {
 				return s, err
 			}
 			defer f.close()
-			return f.Summary, in.verifySegment(f, keysOf, len(names) > 1)
+			return f.Summary, in.verifySegment(f, keysOf, extras)
 		}
 		own, damage := read(d)
 		for i := 0; damage != nil && i < len(others); i++ {
 			other := folder{disk, others[i]}
 			if s, err := read(other); err != nil || s != own {
 				continue
+			}
+			entries := nameOf(index, found.afters[index], entriesSuffix)
+			if has, err := files.Exists(disk, other.path(entries)); err != nil {
+				return false, err
+			} else if has {
+				names = append(names, entries)
 			}
 			for _, name := range names {
 				if err := vfs.Copy(disk, other.path(name), d.path(name)); err != nil {

@@ -71,13 +71,15 @@ func (d folder) verify(keysOf KeysOf, known func(name string) bool, rest bool) (
 		if err != nil {
 			return r, err
 		}
-		extra := next.name(extraSuffix)
+		extra, entries := next.name(extraSuffix), next.name(entriesSuffix)
+		borrows, err := f.borrows()
 		switch shed := f.Extra > 0 && !found.spare[extra]; {
+		case err != nil:
 		case f.Index != next.Index || f.After != next.After || f.Previous != next.Previous:
 			err = damaged(f.path, "does not follow the segment before it, so one of the two is out of place or from another history")
 		case shed && hadExtras:
 			err = missing(d.path(extra))
-		case wanted(next.name(closedSuffix)) || wanted(extra):
+		case wanted(next.name(closedSuffix)) || wanted(extra) || borrows && (wanted(entries) || !found.spare[entries]):
 			err = d.verifySegment(f, keysOf, !shed)
 		}
 		f.close()
@@ -101,13 +103,26 @@ func (d folder) verify(keysOf KeysOf, known func(name string) bool, rest bool) (
 }
 
 // Check reads what neither Open nor Verify does: that the closed segments lead to the End, that only the extras which
-// were shed are gone, and the extras of the open segment. No flush may be under way.
+// were shed are gone, and the extras and loans of the open segment. No flush may be under way.
 func (l *Log) Check() error {
 	after, err := l.checkChain()
+	sound := soundLoans{}
 	for b, more := (Block{Number: after}), true; more && err == nil; {
-		more, err = l.Read(b.Number+1, &b)
+		if more, err = l.Read(b.Number+1, &b); more {
+			err = l.checkLoans(sound, &b)
+		}
 	}
 	return err
+}
+
+func (l *Log) checkLoans(sound soundLoans, b *Block) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f, _, _, err := l.locate(b.Number, false)
+	if err != nil {
+		return err
+	}
+	return sound.check(l.folder, f, b)
 }
 
 func (l *Log) checkChain() (last uint64, _ error) {
@@ -143,12 +158,15 @@ func (found listing) reach() (count uint64, merged map[uint64][]string) {
 
 // verifySegment makes the indexes again from the blocks, and compares them with those in the file.
 func (d folder) verifySegment(f *file, keysOf KeysOf, extras bool) error {
-	p := newPart(f.Summary)
+	p, sound := newPart(f.Summary), soundLoans{}
 	err := f.scan(func(at uint64, header frame, body []byte, b *Block) error {
 		var keys []uint64
 		var err error
 		if !f.isHole() {
 			keys, err = keysOf(b.Data)
+		}
+		if err == nil {
+			err = sound.check(d, f, b)
 		}
 		if p.index(b.Number, at, keys); err != nil || !extras || header.extraSize() == 0 {
 			return err

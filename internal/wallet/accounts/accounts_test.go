@@ -21,6 +21,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const float = "A:" + client.Float
@@ -135,6 +136,7 @@ func TestOnlyTheProviderLiftsAFreeze(t *testing.T) {
 }
 
 func TestAClosedAccountIsNotPaidFromAnotherLedger(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	b := firm{f.Network, f.Wallet("B")}
 	b.change(client.Open, "", "B:kenji")
@@ -151,6 +153,7 @@ func TestAClosedAccountIsNotPaidFromAnotherLedger(t *testing.T) {
 }
 
 func TestCashMovesOnceForAKeyAndShowsItsReference(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	till, cash := f.token(may("till", client.MayCash)), client.Cash{Key: "slip-1", Amount: 700, Reference: "=agent 12"}
 	events, err := f.api.Events(t.Context(), client.Now)
@@ -241,6 +244,7 @@ func TestATokenDoesOnlyWhatItsScopesAllow(t *testing.T) {
 }
 
 func TestATokenEndsByItselfOrWithTheProviders(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	brief := f.token(client.TokenRequest{Name: "brief", Scopes: []client.Scope{client.MayRead}, Expires: time.Now().Add(time.Hour)})
 	revoked, kept := f.token(may("revoked", client.MayRead)), f.token(may("kept", client.MayRead))
@@ -266,6 +270,7 @@ func TestATokenEndsByItselfOrWithTheProviders(t *testing.T) {
 }
 
 func TestARestoreUndoesNoFreezeAndNoRevocationInSilence(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	fired, backup := f.token(may("fired", client.MayRead)), f.Backup("A/0")
 	f.Check(f.api.RevokeToken(t.Context(), "fired"))

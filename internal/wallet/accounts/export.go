@@ -16,8 +16,8 @@ import (
 	"example.com/relay/protocol"
 )
 
-// The ledger keeps no old balances. So an export reads the present ones, a page at a time while payments
-// go on, and takes off what has executed since. A balance here includes what is held in payments under way.
+// An export reads the first balances that the ledger has from after its period, and takes off what has executed in between. Those may be
+// the present ones, and each page has its own cursor. A balance here includes what is held in payments under way.
 
 // A Day is a period whose totals have been read, and which is ready to be written.
 type Day struct {
@@ -35,7 +35,7 @@ type movement struct {
 	ours          bool
 }
 
-// Close finds a period's cursors and totals. It takes time in proportion to all that has happened since the period began.
+// Close finds a period's cursors and totals. It reads the period briefly, and what follows it up to those balances.
 func (o *Office) Close(ctx context.Context, p client.Period) (*Day, error) {
 	switch {
 	case p.After != 0 && !p.From.IsZero(), p.Through != 0 && !p.Until.IsZero():
@@ -51,12 +51,16 @@ func (o *Office) Close(ctx context.Context, p client.Period) (*Day, error) {
 			return nil, err
 		}
 	}
-	present, err := ask[*protocol.Balances](ctx, o, new(protocol.ListAccounts))
+	ended := new(protocol.ListAccounts)
+	if p.Through != 0 || !p.Until.IsZero() {
+		ended.From, ended.Since = max(p.After, p.Through), protocol.Instant(max(p.Until.UnixMicro(), 0))
+	}
+	later, err := ask[*protocol.Balances](ctx, o, ended)
 	if err != nil {
 		return nil, err
 	}
-	if max(p.After, p.Through) > present.Cursor {
-		return nil, wallet.Refuse(protocol.Malformed, "the ledger has come only to the cursor %d", present.Cursor)
+	if max(p.After, p.Through) > later.Cursor {
+		return nil, wallet.Refuse(protocol.Malformed, "the ledger has come only to the cursor %d", later.Cursor)
 	}
 	for _, cursor := range []uint64{p.After, p.Through} {
 		if kept, err := o.wallet.Resume(ctx, cursor); err != nil {
@@ -66,7 +70,7 @@ func (o *Office) Close(ctx context.Context, p client.Period) (*Day, error) {
 				"a restore of the ledger has lost the cursor %d: take back the entries that you have beyond %d, and export after that", cursor, kept)
 		}
 	}
-	d := &Day{Office: o, after: p.After, through: p.Through, seen: present.Cursor, moved: map[string]*movement{}}
+	d := &Day{Office: o, after: p.After, through: p.Through, seen: later.Cursor, moved: map[string]*movement{}}
 	if d.since = protocol.Instant(max(p.From.UnixMicro(), 0)); p.Through == 0 && p.Until.IsZero() {
 		d.through = d.seen
 	}
@@ -95,7 +99,7 @@ func (d *Day) executed(ctx context.Context, from uint64, backward bool, more fun
 	}
 	for page := (&protocol.Page{Next: from, More: true}); page.More; {
 		var err error
-		if page, err = ask[*protocol.Page](ctx, d.Office, &protocol.History{From: page.Next, Backward: backward, Limit: customer.PageSize, Since: since}); err != nil {
+		if page, err = ask[*protocol.Page](ctx, d.Office, &protocol.History{From: page.Next, Backward: backward, Limit: customer.PageSize, Since: since, Only: &protocol.Sieve{Brief: true}}); err != nil {
 			return err
 		}
 		for i := range page.Escrows {
@@ -164,16 +168,18 @@ func (d *Day) money(amount int64) string { return client.Decimal(amount, d.ledge
 // balances passes on each account that had money at the end, or moved any.
 func (d *Day) balances(ctx context.Context, take func(account string, m movement, closing int64)) error {
 	for after := ""; ; {
-		page, err := ask[*protocol.Balances](ctx, d.Office, &protocol.ListAccounts{After: after})
+		page, err := ask[*protocol.Balances](ctx, d.Office, &protocol.ListAccounts{After: after, From: d.seen})
 		if err != nil {
 			return err
 		}
-		err = d.executed(ctx, d.seen, false, func(e *protocol.Escrow) bool {
-			if e.Cursor <= page.Cursor {
-				d.add(e)
-			}
-			return e.Cursor < page.Cursor
-		})
+		if page.Cursor > d.seen {
+			err = d.executed(ctx, d.seen, false, func(e *protocol.Escrow) bool {
+				if e.Cursor <= page.Cursor {
+					d.add(e)
+				}
+				return e.Cursor < page.Cursor
+			})
+		}
 		if d.seen = page.Cursor; err != nil {
 			return err
 		}

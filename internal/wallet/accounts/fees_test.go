@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestOfTwoChangesToFeesNeitherIsLost(t *testing.T) {
+	slow.Medium(t)
 	f, ctx := newFirm(t), t.Context()
 	for fixed := range int64(10) {
 		var clerks sync.WaitGroup

@@ -96,6 +96,7 @@ func TestAnAccountWithAWaitingOrderDoesNotChangeHands(t *testing.T) {
 }
 
 func TestTheNextHolderInheritsNothing(t *testing.T) {
+	slow.Medium(t)
 	f, ctx := newFirm(t), t.Context()
 	f.openWayBack()
 	cash := client.Cash{Key: "slip", Amount: 500}
@@ -143,6 +144,7 @@ func TestTheNextHolderInheritsNothing(t *testing.T) {
 }
 
 func TestAReturnPassesOnlyBetweenTheHoldersOfItsOriginal(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	f.openWayBack()
 	back := func(p client.Payment) string {
@@ -203,6 +205,7 @@ func endTokenDuringCall(t *testing.T, end func(firm)) {
 }
 
 func TestAClosedAccountIsNoAccount(t *testing.T) {
+	slow.Medium(t)
 	f, ctx := newFirm(t), t.Context()
 	f.openWayBack()
 	for _, account := range []string{"A:5", "A:ada"} {
@@ -232,6 +235,7 @@ func TestAClosedAccountIsNoAccount(t *testing.T) {
 }
 
 func TestOpeningNeverRenamesOrSharesAnAccount(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	for _, account := range []string{"A:7", "A:grace"} {
 		f.name(client.Open, account, "Grace Achieng", "")
@@ -286,6 +290,7 @@ func TestAConfirmationForOneAccountLiftsNoHalt(t *testing.T) {
 }
 
 func TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	b := firm{f.Network, f.Wallet("B")}
 	b.name(client.Open, "B:ada", "Ada Obi", "")
@@ -322,6 +327,7 @@ func loseAReopening(t *testing.T) firm {
 }
 
 func TestAPaymentStaysItsHoldersThoughARestoreLosesTheReopening(t *testing.T) {
+	slow.Medium(t)
 	f := loseAReopening(t)
 	f.pay("rent", "A:1", "B:1", 100, "paid")
 	f.change(client.Close, "", "A:1")
@@ -333,6 +339,7 @@ func TestAPaymentStaysItsHoldersThoughARestoreLosesTheReopening(t *testing.T) {
 
 // This is the limit of bug 2597: nobody knows when the lost reopening was.
 func TestAClosingDuringTheHaltListsThePaymentsThatWerePutBack(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	f.openWayBack()
 	kept := f.end(order("kept", "B:1", "A:1", 30))

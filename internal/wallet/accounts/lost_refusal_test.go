@@ -7,6 +7,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -19,6 +20,7 @@ func (d deafToNoMatch) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAPaymentForAnEarlierHolderIsNotCalledDeclined(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	f.Restart("A/wallet", func(n *pocket.Node) { n.Wrap = func(c node.Core) node.Core { return deafToNoMatch{c} } })
 	b := firm{f.Network, f.Wallet("B")}

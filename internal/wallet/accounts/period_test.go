@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestNoReportIsGivenOfAPeriodThatHasNotEndedOnTheLedger(t *testing.T) {
+	slow.Medium(t)
 	f, ctx := newFirm(t), t.Context()
 	f.Nodes["A/wallet"].Ahead.Store(int64(time.Hour))
 	for until, want := range map[time.Time]string{time.Now().Add(30 * time.Minute): "malformed", time.Now(): ""} {

@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -56,6 +57,7 @@ func (f firm) payWithMemo(memo, sender string) client.Payment {
 }
 
 func TestTheHoldersAreRebuiltFromTheAuditLogAfterATheft(t *testing.T) {
+	slow.Medium(t)
 	for name, change := range map[string]func(*state.Tx){
 		"nothing":                 func(*state.Tx) {},
 		"a deletion":              func(t *state.Tx) { holders.Forget(t, "1") },
@@ -123,6 +125,7 @@ func TestHoldersAreListedAsSuspendedWhileTheAuditLogIsOutOfReach(t *testing.T) {
 
 // This is the limit of bug 3560.
 func TestAThiefsDeletionsAreListedAndPayNothingTwice(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	f.pay("rent", "A:1", "B:1", 100, "paid")
 	slip := client.Cash{Key: "slip", Amount: 500}

@@ -7,6 +7,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -26,6 +27,7 @@ func (s spoilOpenings) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAReopeningThatIsTriedTwiceCountsOneHolder(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	var spoil atomic.Bool
 	f.Restart("A/0", func(n *pocket.Node) { n.Wrap = func(c node.Core) node.Core { return spoilOpenings{c, &spoil} } })
@@ -58,6 +60,7 @@ func TestAReopeningThatIsTriedTwiceCountsOneHolder(t *testing.T) {
 }
 
 func TestAHolderWhoDidNothingIsCountedBeforeARestoreAndAfter(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	backup := f.Backup("A/0")
 	twoHolders := func() {

@@ -154,6 +154,7 @@ func TestAnOrderThatWaitsThroughARestoreIsNotPaid(t *testing.T) {
 }
 
 func TestAWaitingOrderThatABackupHasIsListedUntilItIsHalted(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	f.stopPeer("AB") // The restored ledger stays shut until it is back.
 	o := order("rent", "A:1", "B:1", 500)
@@ -220,6 +221,7 @@ func TestAWithdrawalThatWaitsThroughARestoreIsNotMade(t *testing.T) {
 }
 
 func TestNoRestoreBringsBackAnAccountsOwnToken(t *testing.T) {
+	slow.Medium(t)
 	f := newFirm(t)
 	for range 2 {
 		revoked, backup := f.holder("A:1"), f.Backup("A/0")

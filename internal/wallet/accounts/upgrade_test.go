@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -26,6 +27,7 @@ func (l oldLog) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAnUpgradeFindsTheAccountsThatHadBeenReopened(t *testing.T) {
+	slow.Medium(t)
 	f, ctx := newFirm(t), t.Context()
 	started := make(chan *wallet.Wallet, 2)
 	f.Restart("A/0", func(n *pocket.Node) { n.Wrap = func(c node.Core) node.Core { return oldLog{c} } })

@@ -32,6 +32,7 @@ type Gate[P any] struct {
 
 	usual    time.Duration // A moving average of what distance and commits need.
 	strain   node.Strain
+	scarce   time.Duration // For how long that has been a starved machine's.
 	wait     node.Wait
 	lasting  node.Wait        // The lesser of the last two, since one may come of a pause.
 	warm     protocol.Instant // Until then we have only just come back.
@@ -113,7 +114,7 @@ func (g *Gate[P]) Rewind(by time.Duration) {
 	rewind(by, &g.warm, &g.fresh, &g.ended, &g.reviewed)
 	for _, l := range g.all {
 		rewindAll(&l.holders)
-		rewind(by, &l.entered, &l.ended, &l.lined)
+		rewind(by, &l.entered, &l.ended, &l.lined, &l.held, &l.restored)
 	}
 }
 

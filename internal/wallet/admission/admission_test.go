@@ -228,3 +228,20 @@ func TestASiegeIsNoOverload(t *testing.T) {
 		}
 	}
 }
+
+// All the nodes of a machine that has stalled catch up at once.
+func TestOrdersAreRefusedForWantOfCPUOnlyIfThatLasts(t *testing.T) {
+	for lasts, refuses := range map[time.Duration]bool{2 * time.Second: false, 6 * time.Second: true} {
+		w, r := newTown(), &road{perSecond: 200, fixed: 2 * quick}
+		w.run(10*time.Second, r)
+		r.fixed = 0
+		w.Step(10 * OverStrain)
+		w.run(lasts, r)
+		refused := r.refused
+		r.fixed = 2 * quick
+		w.Step(2 * OverStrain)
+		if w.run(10*time.Second, r); refused+r.refused > 0 != refuses {
+			t.Errorf("it lasted %v, and %d were refused", lasts, refused+r.refused)
+		}
+	}
+}

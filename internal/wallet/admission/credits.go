@@ -17,6 +17,9 @@ const (
 	// Spare is how many credits a wallet has beyond those that were earned. They let a lane begin, and grow.
 	// Those of all wallets add up, so there are few while the network is full.
 	Spare, fewSpare = 64, 8
+	// A wallet that is ordered under smallDemand a second, and no more than usual, keeps a second's worth of them. Its lanes are too sparse
+	// to show whether they are slow or queued, and one slow machine would have it refuse half of its orders. See journal/the-start.md.
+	smallDemand = 4 * Spare
 
 	// A lane is stalled once nothing has ended for stallTime, beyond what payments take.
 	stallTime = time.Second
@@ -34,6 +37,7 @@ const (
 // A lane has the payments to one ledger. Each earns its own credits, so trouble on the way to one ledger leaves the others theirs.
 type lane[P any] struct {
 	rate         float64               // How many have lately ended in a second.
+	arrivals     float64               // The same, if the late ones count in full, and those that failed do not.
 	earned, used int                   // Both are weights.
 	holders      flow.Ring[entrant[P]] // Oldest first. Some have since given their credits back.
 	distance     time.Duration         // A moving average of what distance and commits need.
@@ -44,6 +48,7 @@ type lane[P any] struct {
 
 	entered, ended protocol.Instant // When a payment last took a credit, and when one last ended or the lane was last empty.
 	lined          protocol.Instant // When its line last began.
+	held, restored protocol.Instant // When the last to meet a stall began, or zero, and when credits last came back after one.
 	stalled        bool
 	slow           bool // The last to arrive took longer than the target.
 
@@ -68,6 +73,9 @@ func (g *Gate[P]) free(now protocol.Instant, l *lane[P]) int {
 		}
 		return max(spare-g.stalled, 0) / whole
 	}
+	if n := g.modest(l); n > 0 {
+		return n
+	}
 	borrowed := min(own, g.earned-g.used+g.stalled) + spare
 	if !l.slow || l.waiting > 0 && now.Sub(max(l.entered, l.lined)) > stallTime {
 		own += whole
@@ -78,15 +86,28 @@ func (g *Gate[P]) free(now protocol.Instant, l *lane[P]) int {
 	return max(own, borrowed, 0) / whole
 }
 
+// modest is how many more payments a lane may have, without earning them, if it is asked for under half of an equal share of what the wallet pays.
+// It is not the cause of an overload, and holding it back would be no cure. All such lanes together add at most a second's payments.
+func (g *Gate[P]) modest(l *lane[P]) int {
+	if l.stalled || g.refusing == 0 || l.asked/askedMemory.Seconds() > g.rate/float64(2*len(g.all)) {
+		return 0
+	}
+	return int(l.asked) - l.used/whole
+}
+
 func (g *Gate[P]) spare() int {
 	late, back := g.took > g.target() && g.reviewed.Sub(g.ended) < stallTime+g.took, g.reviewed < g.warm
+	least := fewSpare
+	if !back && !g.surge() && g.scarce < famineTime && g.before < smallDemand {
+		least = max(least, int(g.before*grace.Seconds()))
+	}
 	switch {
 	case back && g.Lag() >= starvedLag: // After a power cut, every wallet has a backlog.
 		return min(g.spares, fewSpare/2)
 	case g.refusing > 0 && !g.surge():
-		return min(g.spares, 2*fewSpare)
+		return min(g.spares, max(least, 2*fewSpare))
 	case g.refusing > 0, late && (back || g.surge() || g.Lag() > 0): // Lateness alone may be that of a slow route.
-		return min(g.spares, fewSpare)
+		return min(g.spares, least)
 	}
 	return g.spares
 }
@@ -147,6 +168,21 @@ func (g *Gate[P]) end(now protocol.Instant, p *Place[P]) {
 	g.earn(l, l.rate+1/max(rateMemory, now.Sub(p.entered)-p.distance-l.slope.slowness-g.Lag()).Seconds())
 }
 
+// restore gives a lane the credits for its usual demand, at the first prompt payment after some that took far longer than credits let a queue grow.
+// If those met a stall, they have just arrived together. If they came one by one, the way has become narrow, and they restore little.
+func (g *Gate[P]) restore(now protocol.Instant, p *Place[P]) {
+	p.lane.arrivals += 1 / rateMemory.Seconds()
+	switch l, took := p.lane, now.Sub(p.entered)-p.distance-p.lane.slope.slowness; {
+	case took > mostTarget+Target:
+		l.held = max(l.held, p.entered)
+	case l.held != 0 && p.entered > l.held && took < mostTarget:
+		if l.held = 0; now.Sub(l.restored).Abs() > usualMemory {
+			l.restored = now
+			g.earn(l, max(l.rate, min(l.usual, 2*l.arrivals)))
+		}
+	}
+}
+
 // recall takes back the credits of a lane's payments that began before some time.
 func (g *Gate[P]) recall(l *lane[P], before protocol.Instant) {
 	for ; l.holders.Len() > 0; l.holders.Pop() {
@@ -168,5 +204,6 @@ func (g *Gate[P]) reviewCredits(now protocol.Instant, l *lane[P], elapsed time.D
 	}
 	l.usualTook = min(l.usualTook, l.took+noQueue)
 	l.quota = min(max(l.quota, 0), fewSpare) + int(elapsed*time.Duration(l.earned/whole+g.spare())*paceGain/100/min(max(l.took, time.Millisecond), g.target())) + 1
+	l.arrivals /= 1 + float64(elapsed)/float64(rateMemory)
 	g.earn(l, l.rate/(1+float64(elapsed)/float64(rateMemory)))
 }

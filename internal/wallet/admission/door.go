@@ -2,6 +2,8 @@ package admission
 
 import (
 	"cmp"
+	"iter"
+	"slices"
 	"time"
 )
 
@@ -20,7 +22,7 @@ const (
 	// A line that is too long must also have grown at so many reviews in a row. One burst is no surge.
 	growths = 3
 	// Callers that wait for their answers keep a surge's line from growing, and the rest of it waits with them. So a line
-	// that stands is also too long once orders have come faster than usual at so many more reviews than not.
+	// that stands is also too long once orders have come faster than usual at so many more reviews than not, or at once if the wallet itself is behind.
 	presses = 4
 	// It must also be over patientRoom if no payment has met a queue, so that the credits are growing, and over twice that if the demand is light.
 	patientRoom = 512
@@ -38,6 +40,7 @@ const (
 // A backlog is what waits for one lane's credits.
 type backlog struct {
 	waiting  int           // Without suspects, and without what an account has beyond shortLine.
+	asked    float64       // How many orders have come in the last askedMemory, taken or not.
 	taken    int           // Of those, since the last review.
 	usual    float64       // In a second.
 	excused  float64       // How many of them a stall explains.
@@ -53,6 +56,7 @@ type door struct {
 	room     float64
 	grown    int // At how many reviews in a row the line has.
 	pressed  int
+	overfull bool // A lane that refuses orders has a long line.
 
 	asked  float64       // How many orders have come in the last askedMemory, taken or not.
 	excess float64       // By how many times the rate of endings that was more, at the last review.
@@ -67,6 +71,7 @@ type sums struct {
 	unhindered   float64 // The usual demand of the lanes that have no line.
 	taken        int     // Since the review before.
 	line         int     // What waits, and no stall explains.
+	passed       int     // What has been set aside.
 	apart        int     // What waits for a stalled lane, or since one was.
 }
 
@@ -105,16 +110,19 @@ func (g *Gate[P]) Admit(sender, destination string, suspect bool, heldUp int) bo
 	if !g.fits(a) {
 		return false
 	}
-	if g.asked++; l == nil || l.refusing == 0 && (g.refusing == 0 || !l.slow && !l.stalled && !l.long()) {
+	if g.asked++; l == nil {
 		return true
 	}
-	own, ahead := a.moving+a.waiting, l.unexplained()+heldUp
+	if l.asked++; g.modest(l) > l.waiting+heldUp || l.refusing == 0 && (g.refusing == 0 || !l.slow && !l.stalled && !l.long()) {
+		return true
+	}
+	own, ahead := a.moving+a.waiting, min(l.unexplained(), max(l.waiting-l.passed, 0))+heldUp
 	if suspect {
 		ahead += g.suspects.len
 	}
 	short := shortFor(l.rate / (1 + g.excess)) // The faster that orders come, the sooner a free credit finds one.
 	if l.slow {                                // Many lanes' short lines would make a long one.
-		short = min(short, shortFor(g.rate)+1-max(g.waiting-g.apart, 0)+ahead)
+		short = min(short, shortFor(g.rate)+1-max(g.waiting-max(g.apart, g.passed), 0)+ahead)
 	}
 	// The last places are for those that have least under way.
 	if own < g.free(g.reviewed, l)+short-ahead {
@@ -128,16 +136,42 @@ func (g *Gate[P]) Admit(sender, destination string, suspect bool, heldUp int) bo
 	return false
 }
 
+// Excess yields the oldest of a line that was taken before the overload was found, until the rest would soon have their turns.
+// Its owner closes those that can still be refused. To pay them all would make every later order late too.
+func (g *Gate[P]) Excess() iter.Seq[P] {
+	return func(yield func(P) bool) {
+		if !g.overfull {
+			return
+		}
+		g.overfull = false
+		for _, l := range g.all {
+			if l.refusing == 0 {
+				continue
+			}
+			for _, q := range slices.Concat(l.late, l.turns) {
+				for p := q.first; p != nil && l.long(); {
+					next := p.after
+					if !yield(p.payment) {
+						return
+					}
+					p = next
+				}
+			}
+		}
+	}
+}
+
 // reviewBacklog takes the time since the last review, and the part of that in which the wallet was at work.
 func (g *Gate[P]) reviewBacklog(l *lane[P], gap, elapsed time.Duration) {
+	l.asked /= 1 + float64(gap)/float64(askedMemory)
 	l.usual += (float64(l.taken) - float64(l.usual*elapsed.Seconds())) / g.age.Seconds()
 	if l.taken, l.refusing = 0, fade(l.refusing, gap); g.refusing > 0 && l.long() {
-		l.refusing = laneMemory
+		l.refusing, g.overfull = laneMemory, true
 	} else if g.refusing == 0 && !l.stalled {
 		l.refusing = 0
 	}
 	switch quiet := g.reviewed.Sub(l.ended) - l.distance; {
-	case g.starved():
+	case g.famished():
 		l.excused = 0
 	case l.used > 0 && quiet > Target && g.refusing == 0 && l.refusing == 0:
 		rate := l.usual
@@ -184,7 +218,7 @@ func (g *Gate[P]) reviewDoor(gap, elapsed time.Duration, now sums) {
 	g.sums, g.refusing = now, fade(g.refusing, gap)
 	demand := func(d time.Duration) float64 { return float64(g.demand * d.Seconds()) }
 	switch full := demand(grace) + leastRoom; {
-	case g.starved(): // The usual demand cannot be carried.
+	case g.famished(): // The usual demand cannot be carried.
 		g.room = max(min(g.room, full)-demand(gap), 0)
 	case gap > elapsed: // The wallet was paused or idle, and the orders of that time may yet come.
 		g.room, g.pressed = max(g.room, full+demand(gap)), -2*presses
@@ -198,7 +232,7 @@ func (g *Gate[P]) reviewDoor(gap, elapsed time.Duration, now sums) {
 	light := g.asked/askedMemory.Seconds() < 2*lightRate && g.demand < lightRate*3/4      // To refuse so few would relieve nobody.
 	patient := g.line <= patientRoom && g.unqueued() && (g.Lag() == 0 || !g.surge())      // A full machine shows a queue sooner than payments do.
 	room := min(g.room, max(g.room-float64(g.unhindered*grace.Seconds()), 0)+patientRoom) // One lane cannot drain at the rate of all.
-	if g.pressed == presses && g.surge() || float64(g.line) >= room && (!light || g.line > 2*patientRoom) && (g.starved() || g.grown >= growths && !patient) {
+	if (g.pressed == presses || stands && g.lasting > OverWait && !light) && g.surge() || float64(g.line) >= room && (!light || g.line > 2*patientRoom) && (g.famished() || g.grown >= growths && !patient) {
 		g.refusing = refusalMemory
 	}
 }

@@ -4,8 +4,8 @@ package admission
 // But a griefer's orders cannot be prompt. So a lane that refuses orders has a second line, for prompt ones that found no room in the first.
 // The two take turns, so that neither kind starves the other.
 
-// leastFavoured leaves room for a part of a batch, however few credits there are.
-const leastFavoured = 32
+// leastFavoured leaves room for a part of a batch, or for the prompt ones among the orders that are shed, however few credits there are.
+const leastFavoured = 96
 
 // Favours reports whether an order that was not admitted could have a place if it were prompt.
 func (g *Gate[P]) Favours(sender, destination string) bool {

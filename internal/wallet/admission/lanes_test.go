@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -99,6 +101,10 @@ func (w *town) run(d time.Duration, roads ...*road) {
 			}
 		}
 		w.EndRound(w.now)
+		for p := range w.Excess() {
+			p.road.refused++
+			w.Close(w.now, &p.Place)
+		}
 		w.letIn()
 	}
 }
@@ -106,6 +112,7 @@ func (w *town) run(d time.Duration, roads ...*road) {
 const quick = 200 * time.Millisecond
 
 func TestTroubleOnOneRoadLeavesTheOthersTheirCredits(t *testing.T) {
+	slow.Medium(t)
 	for name, trouble := range map[string]func(*road){
 		"a surge":      func(r *road) { r.perSecond = 5000 },
 		"it is narrow": func(r *road) { r.capacity = 100 },
@@ -289,5 +296,69 @@ func TestASurgeIsRefusedThoughItsCallersWaitForTheirAnswers(t *testing.T) {
 	}
 	if refused == 0 {
 		t.Errorf("none was refused, and %d wait", w.waiting)
+	}
+}
+
+// Its callers' windows fill at once, and the rest of the surge then waits unseen for as long as those orders do.
+func TestAWalletThatIsBehindSoonRefusesTheLineThatASurgeHasLeft(t *testing.T) {
+	w, r := newTown(), &road{perSecond: 9000, fixed: quick, capacity: 14_000}
+	w.run(5*time.Second, r)
+	w.Step(2 * OverWait)
+	w.Step(2 * OverWait)
+	r.perSecond = 80_000
+	w.run(3*ReviewEvery, r)
+	r.perSecond = 0
+	if w.run(2*ReviewEvery, r); w.waiting > r.capacity/5 {
+		t.Errorf("half a second into the surge, %d wait", w.waiting)
+	}
+}
+
+// The roads share one network, which carries four thirds of their demand. What a stall has kept waiting takes three times as long to pay.
+func TestSoonAfterAStallNewOrdersArePromptAndTheBacklogIsPaid(t *testing.T) {
+	for name, stall := range map[string]struct{ lasts, fixed time.Duration }{
+		"it stops for 1 s": {time.Second, 0}, "it stops for 2 s": {2 * time.Second, 0}, "it is slow for 2 s": {2 * time.Second, 2 * time.Second},
+	} {
+		for _, perSecond := range []int{100, 3000} {
+			w, r := newTown(), &road{perSecond: perSecond, fixed: 2 * quick, capacity: perSecond * 4 / 3}
+			w.Step(2 * OverStrain)
+			w.run(10*time.Second, r)
+			r.fixed = stall.fixed
+			w.run(stall.lasts, r)
+			r.fixed = 2 * quick
+			w.run(2*time.Second, r)
+			soon := r.tally
+			w.run(time.Second, r)
+			if w.run(3*time.Second, r); soon.paid < 2*r.capacity*85/100 || soon.refused+r.refused > 0 || r.prompt < r.ordered*99/100 {
+				t.Errorf("%s. In the next 2 s, %v; and from 3 s afterwards, %v", name, &soon, &r.tally)
+			}
+		}
+	}
+}
+
+func TestWhatIsMerelySlowIsAllPaidOnAFullMachineToo(t *testing.T) {
+	bugs.Open(t, 4080, bugs.Always)
+	w, r := newTown(), &road{perSecond: 400, fixed: 850 * time.Millisecond}
+	w.Step(2 * OverStrain)
+	w.run(15*time.Second, r)
+	if w.run(15*time.Second, r); r.refused > 0 {
+		t.Error(&r.tally)
+	}
+}
+
+func TestALightDemandIsNotRefusedThoughTheWalletIsBehind(t *testing.T) {
+	w, r := newTown(), &road{fixed: quick, capacity: 5}
+	w.Step(2 * OverWait)
+	w.Step(2 * OverWait)
+	refused := 0
+	for tenth := range 200 {
+		for range 1 + 2*(tenth/100) {
+			w.order(r)
+		}
+		refused += r.refused
+		w.run(ReviewEvery, r)
+		refused, r.refused = refused+r.refused, 0
+	}
+	if refused > 0 {
+		t.Errorf("%d of 400 were refused", refused)
 	}
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -17,12 +18,25 @@ const (
 	Holding
 	// Overloaded says that more is ordered than can be paid. The excess of orders and of reads is refused.
 	Overloaded
-	// Swamped says that the wallet's own inputs keep waiting for long. Large batches are refused unread.
+	// Swamped says that the wallet's own inputs keep waiting for long. All large batches are refused unread.
 	Swamped
 )
 
 // A Load is what the gate last found. Any goroutine may read it.
-type Load struct{ pressure, window atomic.Int32 }
+type Load struct {
+	pressure, window atomic.Int32
+	passes           atomic.Int64 // How many more orders may reach the core before the next review.
+}
+
+// Pass counts some orders, and reports whether they are worth the core's time. If the wallet itself is the bottleneck, only twice
+// as many are as it can pay. That leaves the door a choice, and the rest would only wait to be refused, ahead of answers to offers.
+func (l *Load) Pass(orders int) bool {
+	if l.passes.Load() < 0 {
+		return false
+	}
+	l.passes.Add(-int64(orders))
+	return true
+}
 
 // Pressure returns the wallet's.
 func (l *Load) Pressure() Pressure { return Pressure(l.pressure.Load()) }
@@ -43,6 +57,8 @@ const (
 	warmUp      = 15 * time.Second
 	// A machine with starvedLag or more is far short of CPU, and not merely full.
 	starvedLag = 2 * time.Second
+	// So is one that has stalled, for a moment, while all its nodes catch up. Orders are refused for that only after famineTime.
+	famineTime = 3 * time.Second
 )
 
 // Step takes each of the wallet's inputs.
@@ -61,6 +77,11 @@ func (g *Gate[P]) Lag() time.Duration { return g.strain.Lag() }
 // starved reports whether the machine is far short of CPU, and payments show it.
 func (g *Gate[P]) starved() bool {
 	return g.Lag() >= starvedLag && (g.lasting > swampedWait || g.used > 0 && (g.took > mostTarget || g.reviewed.Sub(g.ended) > stallTime))
+}
+
+// famished reports whether it has been so for longer than a stall explains, or we have only just come back, as all wallets do after a power cut.
+func (g *Gate[P]) famished() bool {
+	return (g.scarce >= famineTime || g.reviewed < g.warm) && g.starved()
 }
 
 // Leeway is how much longer a peer may take before it is asked after, or blamed. To do either in overload would only add to its work.
@@ -88,10 +109,20 @@ func (g *Gate[P]) EndRound(now protocol.Instant) {
 		g.age = 0
 	}
 	g.reviewed, g.age = now, min(g.age+elapsed, usualMemory)
+	switch {
+	case g.Lag() < starvedLag:
+		g.scarce = 0
+	case g.scarce == 0: // The gap may be the stall itself.
+		g.scarce = ReviewEvery
+	default: // A starved wallet's rounds last for seconds.
+		g.scarce += gap
+	}
 	g.reviewTimes(now, elapsed)
 	var all sums
 	for _, l := range g.all {
 		all.taken += l.taken
+		l.setAside(now)
+		all.passed += l.passed
 		g.reviewBacklog(l, gap, elapsed)
 		g.reviewCredits(now, l, gap)
 		all.add(&l.backlog, l.rate, l.stalled, g.hasHeadroom(l))
@@ -109,6 +140,14 @@ func (g *Gate[P]) EndRound(now protocol.Instant) {
 		pressure = Holding
 	}
 	g.Load.pressure.Store(int32(pressure))
+	switch {
+	case pressure == Swamped:
+		g.Load.passes.Store(-1)
+	case pressure == Overloaded && g.wait > OverWait:
+		g.Load.passes.Store(min(g.Load.passes.Load(), 0) + int64(2*max(g.rate, g.before, lightRate)*elapsed.Seconds()))
+	default:
+		g.Load.passes.Store(math.MaxInt64)
+	}
 	g.Load.window.Store(int32(g.Size()))
 }
 

@@ -15,11 +15,17 @@ const (
 	fewAccounts = Spare / 2
 	// MaxTransit is how long a payment counts towards its account's part, beyond what its distance needs.
 	MaxTransit = 2 * time.Second
+
+	// An order that has waited for lateAfter is late in any case, so it lets newer ones pass. Otherwise what a stall leaves would make every
+	// order late until the spare capacity had paid it all. From urgentAfter on it goes first again, or it might miss its deadline.
+	lateAfter, urgentAfter = time.Second, 5 * time.Second
 )
 
 // lines are the payments that wait for one lane's credits.
 type lines[P any] struct {
 	turns        []*line[P] // Of the accounts that may have a payment to let in.
+	late         []*line[P] // The same, of those that let the others pass.
+	passed       int        // How many of the backlog a new order would pass, at the last review.
 	favourites   line[P]    // See favour.go.
 	favoured     int        // Those, and any that have yet to join them.
 	favouredLast bool       // One of them was the last to be let in.
@@ -113,8 +119,8 @@ func (g *Gate[P]) Next(now protocol.Instant) (payment P, ok bool) {
 func (g *Gate[P]) nextInLanes(now protocol.Instant) *Place[P] {
 	for i := 0; i < len(g.turns); {
 		l := g.turns[i]
-		p := g.nextIn(l, g.free(now, l) > 0)
-		if p == nil && len(l.turns)+l.favourites.len > 0 {
+		p := g.nextIn(now, l, g.free(now, l) > 0)
+		if p == nil && len(l.turns)+len(l.late)+l.favourites.len > 0 {
 			i++
 			continue
 		}
@@ -127,34 +133,53 @@ func (g *Gate[P]) nextInLanes(now protocol.Instant) *Place[P] {
 }
 
 // nextIn takes the turn of the next in a lane that can use one, and returns its oldest payment.
-func (g *Gate[P]) nextIn(l *lane[P], hasCredit bool) *Place[P] {
-	if hasCredit && l.favourites.len > 0 && (!l.favouredLast || len(l.turns) == 0) {
+func (g *Gate[P]) nextIn(now protocol.Instant, l *lane[P], hasCredit bool) *Place[P] {
+	if hasCredit && l.favourites.len > 0 && (!l.favouredLast || len(l.turns)+len(l.late) == 0) {
 		l.favouredLast = true
 		return l.favourites.first
 	}
-	for len(l.turns) > 0 {
-		i := 0
+	for len(l.turns)+len(l.late) > 0 {
+		turns, i := &l.turns, 0
+		if len(l.turns) == 0 || len(l.late) > 0 && l.late[0].waited(now, urgentAfter) {
+			turns = &l.late
+		}
 		if !hasCredit {
 			if !g.heldByFew(l) {
 				return nil
 			}
-			if i = slices.IndexFunc(l.turns, func(q *line[P]) bool { return q.first == nil || q.first.Account.moving == 0 }); i < 0 {
+			if i = slices.IndexFunc(*turns, func(q *line[P]) bool { return q.first == nil || q.first.Account.moving == 0 }); i < 0 {
 				return nil
 			}
 		}
-		q := l.turns[i]
-		copy(l.turns[1:], l.turns[:i])
-		if l.turns[0] = nil; len(l.turns) == 1 {
-			l.turns = l.turns[:0] // As a rule nobody waits, and this keeps the room for the next.
-		} else {
-			l.turns = l.turns[1:]
-		}
+		q := takeTurn(turns, i)
 		if q.hasTurn = false; q.first != nil && g.mayMove(q.first.Account) {
 			l.favouredLast = false
 			return q.first
 		}
 	}
 	return nil
+}
+
+func takeTurn[P any](turns *[]*line[P], i int) *line[P] {
+	all, q := *turns, (*turns)[i]
+	copy(all[1:], all[:i])
+	if all[0], *turns = nil, all[1:]; len(all) == 1 {
+		*turns = all[:0] // As a rule nobody waits, and this keeps the room for the next.
+	}
+	return q
+}
+
+// setAside moves the turns of late orders out of the way.
+func (l *lines[P]) setAside(now protocol.Instant) {
+	for len(l.turns) > 0 && l.turns[0].waited(now, lateAfter) {
+		l.late = append(l.late, takeTurn(&l.turns, 0))
+	}
+	l.passed = 0
+	for _, q := range l.late {
+		if !l.late[0].waited(now, urgentAfter) {
+			l.passed += min(q.len, shortLine)
+		}
+	}
 }
 
 // heldByFew reports whether so few accounts have payments moving that, if no credit is left, the trouble may be theirs alone.
@@ -216,6 +241,7 @@ func (g *Gate[P]) Usual() time.Duration { return g.usual }
 func (g *Gate[P]) Arrived(now protocol.Instant, p *Place[P]) {
 	if l := p.lane; p.weight > 0 {
 		g.time(now, p)
+		g.restore(now, p)
 		if g.end(now, p); l.long() && g.hasHeadroom(l) || g.recovering(l) { // It counts twice, so the credits more than double each time that they turn over.
 			g.end(now, p)
 		}
@@ -256,6 +282,11 @@ type line[P any] struct {
 	lane    *lane[P]
 	hasTurn bool
 	next    *line[P]
+}
+
+// waited reports whether the first has waited so long, or has left.
+func (l *line[P]) waited(now protocol.Instant, d time.Duration) bool {
+	return l.first == nil || now.Sub(l.first.joined) > d
 }
 
 func (l *line[P]) push(p *Place[P]) {

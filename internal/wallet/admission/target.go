@@ -79,7 +79,7 @@ func (g *Gate[P]) time(now protocol.Instant, p *Place[P]) {
 	if g.took += (queued - g.took) / time.Duration(g.timed); g.Lag() > 0 || now < g.warm {
 		l.slope = slope{} // The machine is full, or all wallets have backlogs, and more payments would make it slower.
 	} else {
-		l.slope.add(p.ahead, took)
+		l.slope.add(now, p.ahead, took)
 	}
 }
 
@@ -101,13 +101,17 @@ type slope struct {
 	sum, mark sample
 	count     int
 	flat      bool
+	quick     protocol.Instant // When a payment last was.
 }
 
 type sample struct{ ahead, took float64 }
 
 // add takes the time of a payment that had so many ahead of it.
-func (s *slope) add(ahead int, took time.Duration) {
+func (s *slope) add(now protocol.Instant, ahead int, took time.Duration) {
 	const more, longer = 1.5, 1.15
+	if took < mostTarget {
+		s.quick = now
+	}
 	s.sum, s.count = sample{s.sum.ahead + float64(ahead+1), s.sum.took + float64(took)}, s.count+1
 	if s.count < 8+ahead/8 {
 		return
@@ -119,7 +123,7 @@ func (s *slope) add(ahead int, took time.Duration) {
 	case mean.took < float64(mostTarget), differ(mean.took, s.mark.took, longer):
 		s.mark, s.slowness, s.flat = mean, 0, false
 	case differ(mean.ahead, s.mark.ahead, more):
-		if s.flat {
+		if s.flat && now.Sub(s.quick).Abs() > 2*took { // A queue that has just formed may end in one convoy, which looks flat too.
 			s.slowness = min(time.Duration(mean.took), 2*MaxTransit)
 		}
 		s.flat = true // Once is not enough, since a queue takes as long just after its peak as just before.

@@ -10,10 +10,12 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 func TestNoCustomersOrderPagesTheProvider(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{})
 	alerts, err := os.ReadFile("../../../deploy/alerts.yml")
 	n.Check(err)

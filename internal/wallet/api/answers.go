@@ -74,7 +74,7 @@ func (s *server) answerOffers(r *request, accept, decline []string) (unaccepted,
 func (s *server) decide(r *request, all []decision, sent wallet.Sent) error {
 	ctx, rescue := r.Context(), s.core.startRescue(all, r.customer)
 	var bills []*decision
-	unsaved, err := askIf(ctx, s.core, (*wallet.Wallet).TakesAnswers, func(w *wallet.Wallet, done wallet.Answer[error]) {
+	unsaved, err := askIf(ctx, s.core, (*wallet.Wallet).WhenOffersAreIn, (*wallet.Wallet).TakesAnswers, func(w *wallet.Wallet, done wallet.Answer[error]) {
 		for i := range all {
 			if s.give(w, &all[i], r.customer); all[i].bill != nil {
 				bills = append(bills, &all[i])

@@ -218,6 +218,7 @@ func sameAnswersWithAnyDisk(t *testing.T, seed uint64, calls int) {
 }
 
 func TestNoAnswerChangesIfTheDiskIsLostOrOldAfterEachCall(t *testing.T) {
+	slow.Medium(t)
 	sameAnswersWithAnyDisk(t, 2, 20)
 }
 

@@ -48,6 +48,28 @@ func (c core) InTurn(ctx context.Context, f func()) error {
 	return c.shell.Post(ctx, wallet.Call(func(*wallet.Wallet) { f() }))
 }
 
+func (s *server) repost(r *request) (any, error) {
+	var from client.Repost
+	if err := r.decode(&from); err != nil {
+		return nil, err
+	} else if s.core.bank == nil {
+		return nil, wallet.Refuse(protocol.Unsupported, "this wallet has no [bank] section")
+	}
+	era, err := s.core.rows.Life(r.Context()) // Its reads must all be of one history.
+	if err != nil {
+		return nil, errCatchingUp
+	}
+	// A payment that the ledger has sent ahead of its turn is no longer under way, so it must not be left out.
+	present, err := ask(era, s.core, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Furthest(), nil) })
+	if err == nil {
+		_, err = ask(era, s.core, (*wallet.Wallet).Confirm) // Another process may have taken over, and gone further.
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.core.bank.Repost(era, from.After, present)
+}
+
 // bankAccount gives a pooled customer its own balance. The ledger knows only the whole pool's.
 func (c core) bankAccount(ctx context.Context, a client.Account) (client.Account, error) {
 	name, pooled := c.bank.Account(a.Account)

@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/storage/files"
 	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -23,6 +24,7 @@ func autoAccepts(n *pocket.Network, address string) bool {
 }
 
 func TestTheLastOfManyChoicesIsFoundWithAnEmptyDisk(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{})
 	for _, count := range []int{1, 2, 5, 14} {
 		for left := count; left > 0; left-- {
@@ -55,6 +57,7 @@ func TestAnOldFolderChangesNoChoiceAfterTheUpgrade(t *testing.T) {
 
 // Whatever becomes of a call that is cut short, a restart must not change what the wallet has said since.
 func TestAChoiceThatIsCutShortIsTheSameAfterARestart(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{})
 	said := map[string]bool{}
 	for i := range 10 {
@@ -142,6 +145,7 @@ func awaitOutcome(n *pocket.Network, sender, key string) (state client.State) {
 
 // B:1 withdraws its own choice after the backup, and B:2 opts out of the default. Whatever disk the wallet has, it cannot know that.
 func TestNoWithdrawnChoiceComesBackToLifeInANewEra(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	choose := func(address string, on bool) { n.Check(n.Wallet("B").SetAutoAccept(t.Context(), address, on)) }
 	choose("B:1", true)

@@ -119,13 +119,13 @@ func (s *server) exportTransmittals(r *request) (any, error) {
 		through = latest.Escrows[0].Cursor
 	}
 	return nil, r.sendCSV(func(to io.Writer) (err error) {
-		out, count, picks := bufio.NewWriterSize(to, 64<<10), 0, search.NewFilter(period).Picks // Flush reports the error of any write.
+		out, count, picks := bufio.NewWriterSize(to, 64<<10), 0, (&search.Query{Filter: period}).Picks // Flush reports the error of any write.
 		_, _ = out.WriteString(transmittalHeader)
 		for page := (wallet.Page{Next: after, More: true}); page.More && page.Next < through; {
 			if page, err = s.core.HistoryUntil(ctx, "", page.Next, period.Until); err != nil {
 				return err
 			}
-			all := transmittalsIn(&page, func(e *client.Event) bool { return e.Cursor <= through && picks(e) })
+			all := transmittalsIn(&page, func(e *client.Event) bool { return e.Cursor <= through && picks(&e.Payment) })
 			if err = s.readParties(ctx, all); err != nil {
 				return err
 			}
@@ -144,6 +144,7 @@ type transmittal struct {
 	*client.Payment
 	escrow  *protocol.Escrow
 	parties *protocol.Parties
+	letter  customer.Received // Of an incoming one.
 }
 
 // transmittalsIn has a payment between two of our customers only once, as outgoing.
@@ -166,12 +167,11 @@ func (s *server) readParties(ctx context.Context, all []transmittal) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
 	for i := range all {
-		if t := &all[i]; t.escrow.Terms.Parties != (protocol.Hash{}) {
+		if t := &all[i]; t.Incoming || t.escrow.Terms.Parties != (protocol.Hash{}) {
 			group.Go(func() (err error) {
 				if t.Incoming {
-					var received customer.Received
-					received, err = s.core.received(ctx, t.Receiver, t.ID, max(t.escrow.PreparedAt.Add(-time.Hour), ever))
-					t.parties = received.Parties
+					t.letter, err = s.core.received(ctx, t.Receiver, t.ID, max(t.escrow.PreparedAt.Add(-time.Hour), ever))
+					t.parties = t.letter.Parties
 				} else {
 					t.parties, err = ask(ctx, s.core, func(w *wallet.Wallet, done wallet.Answer[*protocol.Parties]) { done(w.SentParties(t.escrow)) })
 				}
@@ -185,9 +185,29 @@ func (s *server) readParties(ctx context.Context, all []transmittal) error {
 	return group.Wait()
 }
 
-// line has only the last hop of an incoming payment, since a receiver's provider is told no more.
+// incomingRoute is the origin's word, but for the last hop. It has "..." for what we were not told.
+func (t *transmittal) incomingRoute() (route []string) {
+	ledgers, sent := t.letter.Ledgers, t.letter.Sent
+	if len(ledgers) < 2 {
+		return []string{"...", t.escrow.Payer, search.LedgerOf(t.Receiver)}
+	}
+	for i, ledger := range ledgers[:len(ledgers)-1] {
+		connector := "..."
+		if i == len(ledgers)-2 {
+			connector = t.escrow.Payer
+		} else if sent != nil && i < len(sent.Connectors) {
+			connector = sent.Connectors[i]
+		}
+		route = append(route, ledger, connector)
+	}
+	return append(route, search.LedgerOf(t.Receiver))
+}
+
 func (t *transmittal) line(money currencies) string {
-	kind, sent, fee, route := "incoming", ",", "", []string{"...", t.escrow.Payer, search.LedgerOf(t.Receiver)}
+	kind, sent, fee, route := "incoming", ",", "", t.incomingRoute()
+	if told := t.letter.Sent; told != nil && told.Amount.Valid() {
+		sent = money.cells(t.Sender, int64(told.Amount))
+	}
 	if !t.Incoming {
 		kind, sent, route = "outgoing", money.cells(t.Sender, t.Cost), nil
 		fee, _, _ = strings.Cut(money.cells(t.Sender, t.Fee), ",")

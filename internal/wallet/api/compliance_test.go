@@ -71,7 +71,7 @@ func TestVerifiedDataGoesWithEveryPaymentOfItsHolder(t *testing.T) {
 	if got := export("A"); !slices.Equal(got, []string{"outgoing|A:1|B:2|0.09|7|A > AB > B|" + sent, "outgoing|A:1|A:2|999.91|999.91|A|" + amina, "total||||||"}) {
 		t.Errorf("the sender's provider has\n%s", strings.Join(got, "\n"))
 	}
-	if got := export("B"); !slices.Equal(got, []string{"incoming|A:1|B:2||7|... > AB > B|" + sent, "total||||||"}) {
+	if got := export("B"); !slices.Equal(got, []string{"incoming|A:1|B:2|0.09|7|A > AB > B|" + sent, "total||||||"}) {
 		t.Errorf("the receiver's provider has\n%s", strings.Join(got, "\n"))
 	}
 

@@ -31,12 +31,12 @@ type core struct {
 
 // ask runs f in the core's turn, if the wallet is serving, and waits for its answer.
 func ask[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet.Answer[T])) (T, error) {
-	return askIf(ctx, c, (*wallet.Wallet).Serving, f)
+	return askIf(ctx, c, (*wallet.Wallet).AfterReload, (*wallet.Wallet).Serving, f)
 }
 
-func askIf[T any](ctx context.Context, c core, ready func(*wallet.Wallet) bool, f func(*wallet.Wallet, wallet.Answer[T])) (T, error) {
+func askIf[T any](ctx context.Context, c core, when func(*wallet.Wallet, func()), ready func(*wallet.Wallet) bool, f func(*wallet.Wallet, wallet.Answer[T])) (T, error) {
 	return askAnyway(ctx, c, func(w *wallet.Wallet, done wallet.Answer[T]) {
-		w.AfterReload(func() {
+		when(w, func() {
 			if ready(w) && ctx.Err() == nil {
 				f(w, done)
 			} else {

@@ -18,7 +18,7 @@ func TestTheDocumentHasTheRoutesAndTheClientsFields(t *testing.T) {
 		client.Account{}, client.Info{}, client.Error{}, client.Key{}, client.Grant{}, client.Suspended{},
 		client.AccountChange{}, client.ListedAccount{}, client.Cash{}, client.TokenRequest{}, client.AuditEntry{},
 		client.Fee{}, client.Tariff{}, client.NameCheck{}, client.NameResult{},
-		client.Timeline{}, client.Wait{}, client.Swept{}, client.List{}, client.Counterparties{}, client.Originator{}, client.TravelRule{},
+		client.Timeline{}, client.Wait{}, client.Swept{}, client.List{}, client.Counterparties{}, client.Originator{}, client.TravelRule{}, client.Repost{},
 	)
 }
 

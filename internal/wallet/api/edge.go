@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"sync"
 	"time"
 
@@ -18,13 +17,13 @@ import (
 // cheapBatch is in bytes, some twenty orders. A provider sends all its customers' small batches with one token.
 const cheapBatch = 4 << 10
 
-// shedUnread refuses a large batch with no answers in it, if the wallet is swamped and its caller has another open.
+// shedUnread refuses a large batch with no answers in it, if the wallet has no time for more orders and its caller has another open.
 // Merely to decode orders can take all the CPU that there is, and an acceptance would wait behind them for its handler.
-func shedUnread(body []byte, open int, pressure admission.Pressure) error {
-	answers := func() bool {
-		return bytes.Contains(body, []byte(`"accept"`)) || bytes.Contains(body, []byte(`"decline"`))
+func shedUnread(body []byte, open int, load *admission.Load) error {
+	if load.Pressure() < admission.Overloaded || load.Pass(bytes.Count(body, []byte(`"sender"`))) {
+		return nil
 	}
-	if open > 1 && pressure == admission.Swamped && len(body) > cheapBatch && !answers() {
+	if open > 1 && len(body) > cheapBatch && !bytes.Contains(body, []byte(`"accept"`)) && !bytes.Contains(body, []byte(`"decline"`)) {
 		return customer.Later("the wallet is overloaded, and this token has a batch open already")
 	}
 	return nil
@@ -32,8 +31,8 @@ func shedUnread(body []byte, open int, pressure admission.Pressure) error {
 
 // polls rations reads of payments' status while orders wait. Three cost as much as a payment, and customers make more the longer they wait.
 type polls struct {
-	mu        sync.Mutex
-	all, each flow.Limit
+	mu             sync.Mutex
+	all, each, own flow.Limit
 }
 
 const (
@@ -41,32 +40,45 @@ const (
 	leastPolls    = 50
 	placesPerPoll = 8
 	accountPolls  = 10
-	// A read that has no turn within longestPoll waits that long all the same. A caller that was refused at once would only ask again.
+	// longestPoll is how long a read may wait for its turn, unless the wallet is overloaded.
 	longestPoll = time.Second
 )
 
-// turn returns how long a read must wait, and whether it has a turn then.
-func (p *polls) turn(now protocol.Instant, account string, window int) (wait time.Duration, ok bool) {
+var errPolling = customer.Later("the wallet is overloaded: follow its events, or ask with wait=true")
+
+// turn returns how long a read must wait, and whether it has a turn within some time. A customer that has a token of its own has one each second in any case.
+func (p *polls) turn(now protocol.Instant, account string, own bool, window int, within time.Duration) (wait time.Duration, ok bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.all.PerSecond, p.all.Burst = leastPolls+window/placesPerPoll, leastPolls
 	p.each.PerSecond, p.each.Burst = accountPolls, accountPolls
-	if wait = max(p.all.Wait(now, "", 1), p.each.Wait(now, account, 1)); wait > longestPoll {
-		return longestPoll, false
+	p.own.PerSecond, p.own.Burst = 1, 2
+	if own && p.own.Allow(now, account, 1) {
+		return 0, true
+	}
+	if wait = p.all.Wait(now, "", 1); wait <= within {
+		wait = max(wait, p.each.Wait(now, account, 1))
+	}
+	if wait > within {
+		return within, false
 	}
 	p.all.Charge(now, "", 1)
 	p.each.Charge(now, account, 1)
 	return wait, true
 }
 
-// awaitPoll returns when a read of status may go ahead. Only overload has it refused.
-func (s *server) awaitPoll(ctx context.Context, account string) error {
-	if s.core.load.Pressure() == admission.Calm {
+// awaitPoll returns when a read of status may go ahead. An overloaded wallet answers or refuses at once.
+func (s *server) awaitPoll(r *request, account string) error {
+	within := longestPoll
+	switch pressure := s.core.load.Pressure(); {
+	case pressure == admission.Calm:
 		return nil
+	case pressure >= admission.Overloaded:
+		within = 0
 	}
-	wait, ok := s.polls.turn(s.core.now(), account, s.core.load.Window())
-	if node.Sleep(ctx, wait) && !ok && s.core.load.Pressure() >= admission.Overloaded {
-		return customer.Later("the wallet is overloaded: follow its events, or ask with wait=true")
+	wait, ok := s.polls.turn(s.core.now(), account, r.customer != "", s.core.load.Window(), within)
+	if (wait == 0 || node.Sleep(r.Context(), wait)) && !ok && s.core.load.Pressure() >= admission.Overloaded {
+		return errPolling
 	}
-	return ctx.Err()
+	return r.Context().Err()
 }

@@ -14,6 +14,7 @@ import (
 	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -32,6 +33,7 @@ func TestAFirmQuoteIsHonouredAfterItsConnectorRestarts(t *testing.T) {
 }
 
 func TestAFirmQuoteIsHonouredAfterItsConnectorLosesItsDisk(t *testing.T) {
+	slow.Medium(t)
 	wantFirmQuoteHonoured(t, true)
 }
 

@@ -9,10 +9,12 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 func TestTheLargestFirmQuoteIsPaid(t *testing.T) {
+	slow.Medium(t)
 	for name, limit := range map[string]func(*config.ConnectorSettings){
 		"ceiling": func(s *config.ConnectorSettings) { s.Ceiling = map[string]protocol.Amount{"A": 300} },
 		"cap": func(s *config.ConnectorSettings) {

@@ -14,10 +14,12 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // The customer closes only its own half of each connection, so it can still count what the wallet does for it.
 func TestHangingUpGetsNoEventsThatAreNotPaidFor(t *testing.T) {
+	slow.Medium(t)
 	const streams, saved, perSecond = 60, 20_000, 10_000 // A token's allowance, in events.
 	n := pocket.New(t, local.Options{})
 	url, _, _ := n.Local.API("A")

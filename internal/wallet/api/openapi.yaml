@@ -551,10 +551,13 @@ paths:
       operationId: findPayment
       summary: Find a payment by the id that a statement or a receipt shows.
       description: |
-        The first search of an account reads its history from the present back, as far as it must. Later ones are quick.
+        A transfer, and a payment that the account has received, are found at once. For any other the ledger reads from
+        the present back, or from until, so give its day if the history is long.
       parameters:
         - $ref: "#/components/parameters/id"
         - {name: account, in: query, schema: {type: string}, description: "The account to look in. Without it, all that the token can read."}
+        - {name: from, in: query, schema: {type: string}, description: "It need not look at what ended before this day in UTC, or RFC 3339 time."}
+        - {name: until, in: query, schema: {type: string}, description: "Nor at what ended then or later."}
       responses:
         "200": {description: "The payment, twice if both its ends are the caller's.", content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Payment"}}}}}
         4XX: {$ref: "#/components/responses/Error"}
@@ -620,6 +623,16 @@ paths:
         "200": {description: The data., content: {application/json: {schema: {$ref: "#/components/schemas/Originator"}}}}
         4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/bank/reposts:
+    post:
+      operationId: repost
+      summary: Tell the bank's core again of the payments that ended after a cursor, as it needs when it has been restored.
+      description: It needs the provider's token. It goes on for a few seconds, so call it again with its answer for as long as that has more.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Repost"}}}}
+      responses:
+        "200": {description: How far the core has answered., content: {application/json: {schema: {$ref: "#/components/schemas/Repost"}}}}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/travel-rule:
     get:
       operationId: getTravelRule
@@ -643,7 +656,8 @@ paths:
       description: |
         The columns are line, time, id, sender, receiver, sent, sent_asset, received, received_asset, fee, route, memo, returns and parties.
         A line is outgoing or incoming. The last is the total, with the count under id, and without it the export is incomplete.
-        An incoming payment has no amount sent, and only the end of its route. Parties is "lost" if the wallet can no longer read it.
+        An incoming payment's amount sent and earlier hops are the word of its sender's provider. If it has no party data, it lacks that amount
+        and has "..." for the earlier connectors. Parties is "lost" if the wallet can no longer read it.
       parameters:
         - {name: from, in: query, schema: {type: string}, description: "A day in UTC, or an RFC 3339 time."}
         - {name: until, in: query, schema: {type: string}, description: "Likewise. It is not included, and must have passed on the ledger."}
@@ -938,6 +952,13 @@ components:
       properties:
         account: {type: string}
         parties: {type: [object, "null"], description: "At most 1,024 bytes, with an object originator in it. Its members replace those of like names in the parties of every order from the account. Null removes it."}
+    Repost:
+      type: object
+      additionalProperties: false
+      required: [after]
+      properties:
+        after: {type: integer, minimum: 0, description: The cursor up to which the core has every payment.}
+        more: {type: boolean, description: Payments have ended after it.}
     TravelRule:
       type: object
       additionalProperties: false

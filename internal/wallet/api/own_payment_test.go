@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -36,6 +37,7 @@ func (r recordless) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAStatementKeepsAnUnrecordedPaymentBetweenCustomersWhenItsKeyIsLost(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	var earlier atomic.Bool
 	earlier.Store(true)

@@ -8,10 +8,12 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 func TestALedgersOutageIsNotQuotedAsALackOfMoney(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	n.Restart("AB", func(one *pocket.Node) { one.Config.Connector.Pairs[0].Firm.Duration = time.Hour })
 	var err error

@@ -267,6 +267,7 @@ func TestAnEventSourceOutlivesAnOutageBehindTheGuidesProxies(t *testing.T) {
 
 // nginx speaks HTTP/1.0, in which only a length can show that an answer was cut short.
 func TestAnExportOverHTTP10SaysHowLongItIs(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	for i := range 20 { // Go gives a short answer its length anyway.
 		pay(n, fmt.Sprint(strings.Repeat("k", 100), i), "A:1", "A:2", 1)

@@ -22,7 +22,7 @@ var queryFor = map[string][]string{
 	"GET /v1/audit":     {"before"},
 	"GET /v1/tokens":    {"after"},
 
-	"GET /v1/payments/{id}":                             {"account"},
+	"GET /v1/payments/{id}":                             {"account", "from", "until"},
 	"GET /v1/travel-rule/export":                        {"from", "until"},
 	"POST /v1/suspended/confirm":                        {"account"},
 	"GET /v1/accounts/{account}/history":                {"before", "from", "until", "least", "most", "counterparty"},

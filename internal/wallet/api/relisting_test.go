@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -50,6 +51,7 @@ func (w *windowed) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestARestartedWalletListsAllItsOffersOrWaits(t *testing.T) {
+	slow.Medium(t)
 	n, open := pocket.New(t, local.Options{}), new(atomic.Bool)
 	offer(n, "k")
 	n.Restart("B/wallet", func(w *pocket.Node) { w.Wrap = func(c node.Core) node.Core { return &windowed{Core: c, open: open} } })
@@ -67,6 +69,7 @@ func TestARestartedWalletListsAllItsOffersOrWaits(t *testing.T) {
 
 // The wallet is told that older escrows are still to come, and the ledger says that none of those pays B:3.
 func TestAProvidersListForOneAccountDoesNotWaitForTheOthers(t *testing.T) {
+	slow.Medium(t)
 	n, open := pocket.New(t, local.Options{}), new(atomic.Bool)
 	offer(n, "k")
 	if _, err := customer(n, "B:3").OffersTo(t.Context(), "B:2"); !refused(err, protocol.NotAuthorized) {

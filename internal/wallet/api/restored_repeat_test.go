@@ -46,6 +46,7 @@ func TestAConnectorIsNotBlamedForAnOrderThatIsRepeatedAfterARestore(t *testing.T
 
 // The old signature, like an old verdict, would settle a repeat with the same ID. That is right only if the receiver still has the money.
 func TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt(t *testing.T) {
+	slow.Medium(t)
 	for _, ledgers := range [][]string{{"A"}, {"A", "B"}} {
 		n := pocket.New(t, local.Options{})
 		n.Check(n.Wallet("B").SetAutoAccept(t.Context(), "B:1", true))

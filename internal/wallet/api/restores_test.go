@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // restore puts a backup of A's ledger in place. The wallet is stopped in good order, as the guide says, and so keeps all that it wrote.
@@ -24,6 +25,7 @@ func restore(n *pocket.Network, backup *memdisk.Disk) {
 
 // The second restore loses the era in which the payment was made.
 func TestARepeatFindsALostPaymentThoughItsEraIsLostToo(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	backups := []*memdisk.Disk{n.Backup("A/0"), n.Backup("A/0")}
 	order := client.Order{Key: "rent", Sender: "A:1", Receiver: "B:1", Amount: 10, MaxCost: 100, Mode: client.Universal, Deadline: time.Now().Add(time.Minute)}

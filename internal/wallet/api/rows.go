@@ -30,6 +30,9 @@ func (s *server) keepRows(ctx context.Context, c *config.Node, world node.World)
 	})
 	group.Go(func() error {
 		return s.core.rows.Import(ctx, func(ctx context.Context, do state.Importer) error {
+			if err := s.checkToken(c); err != nil {
+				return err
+			}
 			m := &migrate.Rows{Config: c, Disk: world.Disk, Dir: c.Resolve(c.Data), Import: do, Peek: s.core.rows.Peek, Ask: s.core.AskLedger}
 			if err := m.Fill(ctx); err != nil {
 				return err
@@ -43,6 +46,18 @@ func (s *server) keepRows(ctx context.Context, c *config.Node, world node.World)
 		})
 	})
 	return group.Wait()
+}
+
+// checkToken is for each load of the rows. A process that slept while its successor ran is deposed by that one's term,
+// unless a restore has lost it. It must not then serve under a provider's token that has been changed meanwhile.
+func (s *server) checkToken(c *config.Node) error {
+	if !s.core.rows.Peek().Restored() {
+		return nil
+	}
+	if token, err := config.ReadToken(c.Resolve(c.Wallet.TokenFile)); err == nil && token != string(s.tokens.provider) {
+		return fmt.Errorf("%w: its ledger was restored, and its token's file has changed since it started, so it must be started again", protocol.Deposed)
+	}
+	return nil
 }
 
 // AskLedger sends a request until it is answered, whether or not the wallet is serving.

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -30,6 +31,7 @@ func (c rowless) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAWalletThatStartsIntoANewEraReadsNoRefundBeforeItsStreamBegins(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{})
 	wallet := n.Wallet("A")
 	_, err := wallet.Pay(t.Context(), client.Order{Key: "rent", Sender: "A:1", Receiver: "A:2", Amount: 5, MaxCost: 5})

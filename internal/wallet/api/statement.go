@@ -58,7 +58,7 @@ type statement struct {
 
 	balanced bool             // Its balances are known.
 	balance  int64            // At the cursor that has been reached. It includes what is locked in payments under way.
-	returned map[uint64]int64 // How much has come or gone back, by the search.Digest of the original's ID.
+	returned map[string]int64 // How much has come or gone back, by the original's ID.
 }
 
 // openStatement works back from the present balance, since a ledger keeps no earlier ones. So it reads all that has happened since the period began.
@@ -68,10 +68,13 @@ func (s *server) openStatement(r *request, st *statement) error {
 	if err != nil {
 		return err
 	}
-	st.balance, st.returned = int64(present.Available+present.Held), map[uint64]int64{}
-	err = s.walk(r, address, st.after, present.Cursor+1, func(e *search.Entry) bool {
-		if st.balance -= e.Change; e.Returns != 0 && e.Change != 0 {
-			st.returned[e.Returns] += e.Size
+	st.balance, st.returned = int64(present.Available+present.Held), map[string]int64{}
+	err = s.walk(r, address, search.Query{}, st.after, present.Cursor+1, func(ends []client.Event) bool {
+		for i := range ends {
+			p := &ends[i].Payment
+			if st.balance -= search.Change(p); p.Returns != "" && p.State == client.Paid {
+				st.returned[p.Returns] += search.Size(p)
+			}
 		}
 		return true
 	})
@@ -159,7 +162,7 @@ func (st *statement) line(p *client.Payment, description string) string {
 	return strings.Join([]string{
 		p.Updated.Format(time.RFC3339Nano), p.ID, string(p.State), sheet.Cell(search.Counterparty(p)),
 		debit, credit, sheet.Cell(st.account.Asset), sheet.Cell(p.Key), sheet.Cell(p.Memo), failure,
-		balance, fee, other, sheet.Cell(description), p.Returns, own(st.returned[search.Digest(p.ID)]),
+		balance, fee, other, sheet.Cell(description), p.Returns, own(st.returned[p.ID]),
 	}, ",") + "\n"
 }
 

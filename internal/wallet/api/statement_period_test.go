@@ -11,6 +11,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -84,6 +85,7 @@ func TestAStatementReadsOnlyItsPeriod(t *testing.T) {
 }
 
 func TestEachPeriodIsWholeAfterTheLedgersTimeIsPutBack(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{})
 	const each = 80
 	for i, ahead := range []time.Duration{0, 365 * 24 * time.Hour, 0} {

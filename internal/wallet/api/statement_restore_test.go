@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/node"
 	home "example.com/relay/internal/wallet/customer"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -29,6 +30,7 @@ func (c firstPageOnly) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAStatementDoesNotGoOnAcrossARestore(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	n := pocket.New(t, local.Options{})
 	var pages atomic.Int64

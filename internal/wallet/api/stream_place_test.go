@@ -101,6 +101,7 @@ func TestAFollowerThatHasHadNoEventMissesNothingAcrossARestart(t *testing.T) {
 }
 
 func TestAnEventSourceIsGivenAPlaceAndNeverAStatusThatClosesIt(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{})
 	refuse(n, "old", 1)
 	url, provider, _ := n.Local.API("A")
@@ -209,6 +210,7 @@ func TestAStreamResumedByALostCursorGoesOnFromWhereTheErasPart(t *testing.T) {
 }
 
 func TestAnOpenStreamGoesOnIntoANewEra(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{})
 	stream, err := n.Wallet("A").Events(t.Context(), client.Now)
 	n.Check(err)
@@ -277,6 +279,7 @@ func TestAStreamResumedByACursorBeyondTheLedgersMissesNothing(t *testing.T) {
 
 // The cursor is from another history, which a wrong clock took an hour beyond this one. A later era then begins above it.
 func TestAStreamResumedByAWrongCursorThatWasSkippedMissesNothing(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{})
 	restore(n, n.Backup("A/0"))
 	refuse(n, "early", 1)

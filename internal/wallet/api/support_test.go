@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func settle(n *pocket.Network, w *client.Client, o client.Order) client.Payment {
@@ -59,6 +60,19 @@ func TestAPaymentIsFoundByItsIDByThoseWhoMayReadIt(t *testing.T) {
 	pending, err := a.Pay(ctx, client.Order{Key: "pending", Sender: "A:1", Receiver: "B:3", Amount: 7, MaxCost: 9, Deadline: time.Now().Add(10 * time.Minute)})
 	n.Check(err)
 	n.Eventually("an attempt", func() bool { pending, _ = a.Payment(ctx, "A:1", "pending"); return pending.ID != "" })
+	declined := client.Order{Key: "declined", Sender: "A:1", Receiver: "B:3", Amount: 7, MaxCost: 9}
+	refunded, err := a.Pay(ctx, declined)
+	n.Check(err)
+	n.Eventually("a refusal", func() bool {
+		refunded, _ = a.Payment(ctx, "A:1", "declined")
+		return refunded.ID != "" && n.Wallet("B").Decline(ctx, refunded.ID) == nil
+	})
+	refunded = settle(n, a, declined)
+	for at, want := range map[time.Time]int{abroad.Updated: 0, abroad.Updated.Add(time.Microsecond): 1} {
+		if found, err := a.FindBetween(ctx, "A:1", abroad.ID, time.Time{}, at); len(found) != want {
+			t.Errorf("until %v it finds %v (%v)", at, found, err)
+		}
+	}
 	for _, c := range []struct {
 		*client.Client
 		account, id, want string
@@ -67,7 +81,7 @@ func TestAPaymentIsFoundByItsIDByThoseWhoMayReadIt(t *testing.T) {
 		{a, "", local.ID, "[local paid  paid]"}, {customerOf(n, "A:2"), "", local.ID, "[ paid]"}, {a, "A:1", cash.ID, "[slip paid]"},
 		{a, "", pending.ID, "[pending pending]"}, {customerOf(n, "A:2"), "", pending.ID, "not_found"},
 		{customerOf(n, "A:2"), "", abroad.ID, "not_found"}, {customerOf(n, "A:2"), "A:1", abroad.ID, "not_authorized"},
-		{a, "", "abroad", "malformed"}, {a, "A:nobody", abroad.ID, "unknown_account"},
+		{a, "A:1", refunded.ID, "[declined refunded]"}, {a, "", "abroad", "malformed"}, {a, "A:nobody", abroad.ID, "unknown_account"},
 	} {
 		found, err := c.Find(ctx, c.account, c.id)
 		var shown []string
@@ -81,6 +95,7 @@ func TestAPaymentIsFoundByItsIDByThoseWhoMayReadIt(t *testing.T) {
 }
 
 func TestAFilterPicksFromAllOfAHistory(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	a, ctx := n.Wallet("A"), t.Context()
 	var batch client.Batch
@@ -95,7 +110,7 @@ func TestAFilterPicksFromAllOfAHistory(t *testing.T) {
 	last := settle(n, a, client.Order{Key: "last", Sender: "A:1", Receiver: "B:2", Amount: 500, MaxCost: 600})
 	for f, want := range map[client.Filter]int{
 		{Counterparty: "A:2"}: 150, {Counterparty: "A"}: 450, {Counterparty: "B"}: 1, {Least: 502, Most: 502}: 1, {Least: 51, Most: 60, Counterparty: "A:9"}: 0,
-		{Most: 10}: 50, {From: last.Updated}: 1, {Until: last.Updated}: 450,
+		{Counterparty: "B:2"}: 1, {Counterparty: "B:3"}: 0, {Most: 10}: 50, {From: last.Updated}: 1, {Until: last.Updated}: 450,
 	} {
 		keys := map[string]int{}
 		for page, err := a.Search(ctx, "A:1", f, 0); ; page, err = a.Search(ctx, "A:1", f, page.Before) {
@@ -111,6 +126,12 @@ func TestAFilterPicksFromAllOfAHistory(t *testing.T) {
 		}
 		if len(keys) != want {
 			t.Errorf("%+v picks %d, and should %d", f, len(keys), want)
+		}
+	}
+	n.Eventually("its arrival", func() bool { page, _ := n.Wallet("B").History(ctx, "B:2", 0); return len(page.Events) > 0 })
+	for with, want := range map[string]int{"A": 1, "A:1": 1, "A:2": 0, "B": 0} {
+		if page, err := n.Wallet("B").Search(ctx, "B:2", client.Filter{Counterparty: with}, 0); err != nil || len(page.Events) != want {
+			t.Errorf("the receiver has %d payments with %s (%v)", len(page.Events), with, err)
 		}
 	}
 	for _, f := range []client.Filter{{Least: -1}, {Least: 5, Most: 4}, {Counterparty: "a b"}, {From: last.Updated, Until: last.Updated.Add(-1000)}} {

@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -39,6 +40,7 @@ func TestARepeatedAnswerDoesNotEraseThoseThatWereSavedWithIt(t *testing.T) {
 
 // The backup has the order's row. The order is declined in the lost time, and its sender is told that that is final.
 func TestARestoreDoesNotSendAnOrderAgainThatHadEnded(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{})
 	n.Stop("B/wallet")
 	n.Eventually("the news of that", func() bool { info, _ := n.Wallet("A").Info(t.Context()); return info.Unheard > 0 })
@@ -105,6 +107,7 @@ func briefly(t *testing.T) context.Context {
 
 // The twin takes its callers' questions before the news that its links have ended.
 func TestAWokenTwinShowsNoOfferOrOrderThatItsSuccessorHasEnded(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	n.Check(n.Wallet("B").SetAutoAccept(t.Context(), "B:1", false))
 	outcome(n, "offered", "B:1")
@@ -182,6 +185,7 @@ func (s *lateSettler) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAUniversalDeclineThatGot200StandsThoughAnEarlierProcessHadSigned(t *testing.T) {
+	slow.Medium(t)
 	v := newVisitor(t, 1)
 	var losing atomic.Bool
 	v.Restart("B/0", func(l *pocket.Node) {

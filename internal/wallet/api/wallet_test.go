@@ -21,6 +21,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/storage/files"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -71,6 +72,7 @@ func TestAStatement(t *testing.T) {
 }
 
 func TestAStatementIsWholeAfterTheLedgersTimeIsPutBack(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{})
 	setClocks := func(ahead time.Duration) {
 		n.Restart("A/wallet", func(w *pocket.Node) {
@@ -240,6 +242,7 @@ func (v voidless) Ready(now protocol.Instant) node.Effects {
 }
 
 func TestARefundThatWasLeftPendingEndsUnasked(t *testing.T) {
+	slow.Medium(t)
 	n, tried := pocket.New(t, local.Options{}), new(atomic.Bool)
 	n.Restart("A/wallet", func(w *pocket.Node) { w.Wrap = func(c node.Core) node.Core { return voidless{c, tried} } })
 	_, err := n.Wallet("A").Pay(t.Context(), client.Order{Key: "k", Sender: "A:1", Receiver: "B:2", Amount: 1, MaxCost: 3})

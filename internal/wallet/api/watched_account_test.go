@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -37,6 +38,7 @@ func TestABatchRefusesAnOrderFromAnAccountThatTheWalletOnlyWatches(t *testing.T)
 
 // Such an offer has no record, like one that an earlier release took. That release left no note of its default either.
 func TestTheDefaultDoesNotCoverAnOlderOfferThatHasNoRecord(t *testing.T) {
+	slow.Medium(t)
 	for _, noted := range []bool{true, false} {
 		n := pocket.New(t, local.Options{AutoAccept: true})
 		identity := func(name string) protocol.PublicKey { return n.Nodes[name].Config.Self().Identity() }

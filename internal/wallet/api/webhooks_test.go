@@ -142,6 +142,7 @@ func TestWebhooksOutlastFailuresAndRestarts(t *testing.T) {
 }
 
 func TestOutcomesOvertakeThoseThatTheEndpointChokesOn(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{})
 	e := newEndpoint(n)
 	n.Restart("A/wallet", func(node *pocket.Node) { node.Config.Webhook = e.hook })
@@ -190,6 +191,7 @@ func TestOffersThatTheEndpointHangsOnDelayOnlyTheirSenders(t *testing.T) {
 }
 
 func TestAConnectorWarnsOfLowLiquidity(t *testing.T) {
+	slow.Medium(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	e := newEndpoint(n)
 	n.Restart("AB", func(node *pocket.Node) {

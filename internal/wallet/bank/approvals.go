@@ -23,6 +23,8 @@ const (
 	// answerTime is for one such request. A question is repeated for patience, and then no answer means no.
 	answerTime = 3 * time.Second
 	patience   = 10 * time.Second
+	// firstPause comes after the first answer that a question is pending.
+	firstPause = 15 * time.Millisecond
 )
 
 // A question is a call that somebody waits for. Its answer is given in the wallet's turn.
@@ -32,6 +34,7 @@ type question struct {
 	sender   string           // An address, or empty for a look-up of our own.
 	deadline time.Time        // The payment's, if it has one. It is asked once even after that, so that the core is not blamed.
 	giveUp   time.Time
+	pause    time.Duration // The last, if the core has called it pending.
 	answer   func(banking.Answer)
 }
 
@@ -194,17 +197,35 @@ func (d *Desk) ask(ctx context.Context) {
 		}
 		answers, err := try(ctx, d, answerTime, func(ctx context.Context) ([]banking.Answer, error) { return d.core.Do(ctx, calls) })
 		if err == nil {
+			asked, answers = d.postpone(asked, answers)
 			d.answer(ctx, asked, func(i int) banking.Answer { return answers[i] })
 			continue
 		}
 		for _, q := range asked {
-			if !q.deadline.IsZero() && q.deadline.Before(q.giveUp) {
-				q.giveUp = q.deadline
-			}
-			d.questions.push(q)
+			d.askAgain(q)
 		}
 		node.Sleep(ctx, tryAgain)
 	}
+}
+
+func (d *Desk) askAgain(q *question) {
+	if !q.deadline.IsZero() && q.deadline.Before(q.giveUp) {
+		q.giveUp = q.deadline
+	}
+	d.questions.push(q)
+}
+
+// postpone has whatever is pending asked again, after pauses that grow, and returns the rest.
+func (d *Desk) postpone(asked []*question, answers []banking.Answer) (rest []*question, theirs []banking.Answer) {
+	for i, q := range asked {
+		if answers[i].State != banking.Pending {
+			rest, theirs = append(rest, q), append(theirs, answers[i])
+			continue
+		}
+		q.pause = min(max(q.pause*3/2, firstPause), tryAgain)
+		time.AfterFunc(q.pause, func() { d.askAgain(q) })
+	}
+	return rest, theirs
 }
 
 func (d *Desk) answer(ctx context.Context, some []*question, answerTo func(int) banking.Answer) {

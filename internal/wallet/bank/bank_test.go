@@ -175,6 +175,7 @@ func TestAPaymentThatFailsLeavesBothBooksAsTheyWere(t *testing.T) {
 }
 
 func TestNoAnswerMeansNo(t *testing.T) {
+	slow.Medium(t)
 	w := newWorld(t)
 	w.a.fails.Store(banking.Reserve)
 	o := order("a", "A:2541", "B:811", 100)

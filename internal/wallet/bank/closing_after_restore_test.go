@@ -18,6 +18,7 @@ import (
 var closePooled = client.AccountChange{Action: client.Close, Accounts: []string{"A:2541"}}
 
 func TestALostClosingOfAnIdleHolderLeavesTheNextItsPayments(t *testing.T) {
+	slow.Medium(t)
 	w, ctx := newWorld(t), t.Context()
 	bank := &emptiedCore{core: w.a}
 	server := httptest.NewServer(banking.Handler(bank, []byte(strings.Repeat("s", 32))))
@@ -48,6 +49,7 @@ func TestALostClosingOfAnIdleHolderLeavesTheNextItsPayments(t *testing.T) {
 }
 
 func TestAPooledAccountWithMoneyIsNotClosedDuringAHalt(t *testing.T) {
+	slow.Medium(t)
 	w, closed := newWorld(t), false
 	w.restoreAndRepeat("A", w.Backup("A/0"), func() {
 		w.Eventually("an answer", func() bool {
@@ -62,6 +64,7 @@ func TestAPooledAccountWithMoneyIsNotClosedDuringAHalt(t *testing.T) {
 }
 
 func TestALostClosingThatIsRepeatedTwiceCountsOneHolder(t *testing.T) {
+	slow.Medium(t)
 	w, ctx := newWorld(t), t.Context()
 	bank := &emptiedCore{core: w.a}
 	server := httptest.NewServer(banking.Handler(bank, []byte(strings.Repeat("s", 32))))

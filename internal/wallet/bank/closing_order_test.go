@@ -14,6 +14,7 @@ import (
 
 // The provider sees its slip, and repeats both in their order before it ends the halt.
 func TestLostClosingsThatWereRepeatedOutOfOrderCanBeMended(t *testing.T) {
+	slow.Medium(t)
 	l := newLettings(t)
 	backup := l.Backup("A/0")
 	l.close("one", false)
@@ -60,6 +61,7 @@ func (l lettings) loseGift(away ...string) {
 
 // Only the sender's wallet can list the break.
 func TestNoAccountIsClosedWhileABreakMayYetBeListedForIt(t *testing.T) {
+	slow.Medium(t)
 	l := newLettings(t)
 	change := func(action client.Action, account string) error {
 		result, err := l.Wallet("A").ChangeAccounts(t.Context(), client.AccountChange{Action: action, Accounts: []string{account}})
@@ -86,6 +88,7 @@ func TestNoAccountIsClosedWhileABreakMayYetBeListedForIt(t *testing.T) {
 
 // The account changes hands after the restore, and so no closing is lost.
 func TestABreakOfAPooledAccountDoesNotPayItsNextHolder(t *testing.T) {
+	slow.Medium(t)
 	l := newLettings(t)
 	l.loseGift()
 	l.Eventually("the break", func() bool { return len(l.breaks().Breaks) == 1 })

@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestAReturnThatEndsABackupDoesNotBlockTheNext(t *testing.T) {
+	slow.Medium(t)
 	c := &corridor{newWorld(t), "A:2542", "A:2541"}
 	original := c.ends(c.sending("original", 1000), "paid 1000 1000 0")
 	back := client.Order{Key: "part", Sender: c.receiver, Returns: original.ID, Send: 600, MinAmount: 1}

@@ -11,6 +11,7 @@ import (
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // An emptiedCore has no accounts while gone is set.
@@ -67,6 +68,7 @@ func TestWhatAPooledAccountsHolderHadCanBeEndedOnceItsCoreHasRemovedIt(t *testin
 }
 
 func TestAPooledClosingThatIsRepeatedCountsOneHolder(t *testing.T) {
+	slow.Medium(t)
 	w, closing := loseClosings(t, false)
 	closing()
 	w.pay("rent", "A:2541", "B:811", 100, "paid")
@@ -74,6 +76,7 @@ func TestAPooledClosingThatIsRepeatedCountsOneHolder(t *testing.T) {
 
 // The second closing may be a repeat of the first, or end the holder who paid.
 func TestAKeyIsInDoubtIfItsHolderCannotBeKnown(t *testing.T) {
+	slow.Medium(t)
 	for name, restoredBefore := range map[string]bool{"first restore": false, "second restore": true} {
 		t.Run(name, func(t *testing.T) {
 			w, closing := loseClosings(t, restoredBefore)
@@ -123,6 +126,7 @@ func loseClosings(t *testing.T, restoredBefore bool) (*world, func()) {
 }
 
 func TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder(t *testing.T) {
+	slow.Medium(t)
 	w := newWorld(t)
 	w.pay("rent", "A:2541", "B:811", 100, "paid")
 	w.restoreAndRepeat("A", w.Backup("A/0"), func() {

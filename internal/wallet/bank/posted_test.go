@@ -9,6 +9,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -26,6 +27,7 @@ func (c unasked) Step(now protocol.Instant, from string, input any) {
 
 // The wallet loses its memory and its disk with the ledger, so only the core knows how the offer ended.
 func TestAUniversalPaymentThatTheCoreHasPostedIsPaidAfterARestore(t *testing.T) {
+	slow.Medium(t)
 	for _, c := range []struct {
 		sender, receiver string
 		end              client.State

@@ -126,6 +126,7 @@ func TestTheSenderFixesEitherAmountAndAFeeGoesWithThePayment(t *testing.T) {
 }
 
 func TestAQuoteSaysWhatIsChargedAndIsPaidExactlyOrRefused(t *testing.T) {
+	slow.Medium(t)
 	eachCorridor(t, func(c *corridor) {
 		q, err := c.Wallet("A").Quote(c.Context(), client.Order{Sender: c.sender, Receiver: c.receiver, Send: 1020})
 		c.Check(err)
@@ -168,6 +169,7 @@ func TestAQuoteSaysWhatIsChargedAndIsPaidExactlyOrRefused(t *testing.T) {
 }
 
 func TestAReturnNamesItsOriginalAndIsLimitedByIt(t *testing.T) {
+	slow.Medium(t)
 	eachCorridor(t, func(c *corridor) {
 		c.Check(c.Wallet("B").SetTariffs(c.Context(), []client.Tariff{{Fixed: 7}}))
 		c.ends(client.Order{Key: "for the way back", Sender: "A:1", Receiver: "B:1", Send: 50_510, MinAmount: 1}, "paid 49998 50510 510")
@@ -200,6 +202,7 @@ func TestAReturnNamesItsOriginalAndIsLimitedByIt(t *testing.T) {
 }
 
 func TestANameIsConfirmedAndAGuesserIsStopped(t *testing.T) {
+	slow.Medium(t)
 	eachCorridor(t, func(c *corridor) {
 		c.b.With(func(r *books.Round) { r.Accounts["811"].Holder = "佐藤 花子" })
 		_, err := c.Wallet("B").ChangeAccounts(c.Context(), client.AccountChange{Action: client.Open, Accounts: []string{"B:2"}, Names: []string{"佐藤 花子"}})
@@ -228,6 +231,7 @@ func TestANameIsConfirmedAndAGuesserIsStopped(t *testing.T) {
 }
 
 func TestAPaymentThatNamesItsReceiverDoesNotReachWhoeverACoreGivesTheAccountTo(t *testing.T) {
+	slow.Medium(t)
 	c := &corridor{newWorld(t), "A:2", "B:811"}
 	c.b.With(func(r *books.Round) { r.Accounts["811"].Holder = "Ada Obi" })
 	c.Stop("AB")
@@ -251,6 +255,7 @@ func TestAPaymentThatNamesItsReceiverDoesNotReachWhoeverACoreGivesTheAccountTo(t
 const parties = `{"beneficiary":{"name":"佐藤 花子"},"originator":{"id":12345678901234567890,"name":"أمينة <&>"}}`
 
 func TestPartyDataIsBoundToTheReceiptAndShownOnlyToTheProviders(t *testing.T) {
+	slow.Medium(t)
 	eachCorridor(t, func(c *corridor) {
 		o := c.sending("rent", 1020)
 		o.Parties = parties
@@ -290,6 +295,7 @@ func TestPartyDataIsBoundToTheReceiptAndShownOnlyToTheProviders(t *testing.T) {
 }
 
 func TestEitherProviderScreensFirstAndNoAnswerMeansNo(t *testing.T) {
+	slow.Medium(t)
 	eachCorridor(t, func(c *corridor) {
 		for _, name := range []string{"B/wallet", "A/wallet"} {
 			c.Restart(name, func(n *pocket.Node) { n.Config.Bank.Screen = true })

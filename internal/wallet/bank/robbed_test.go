@@ -98,6 +98,7 @@ func (l lettings) revoke() {
 }
 
 func TestATheftLeavesAHolderItsPaymentsThoughItsClosingWasRepeated(t *testing.T) {
+	slow.Medium(t)
 	l := newLettings(t)
 	backup := l.Backup("A/0")
 	l.close("", false)

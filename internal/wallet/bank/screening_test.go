@@ -13,9 +13,11 @@ import (
 	"example.com/relay/examples/bank/books"
 	"example.com/relay/lab/banks"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestAnOrderThatWaitedIsScreenedBeforeItLocks(t *testing.T) {
+	slow.Medium(t)
 	w := newWorld(t)
 	w.b.With(func(r *books.Round) { r.Watched = []string{"Trudy"} })
 	w.Stop("B/wallet")

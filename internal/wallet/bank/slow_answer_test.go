@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"example.com/relay/client/banking"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A ponderous core never makes up its mind about a payment with one memo.
@@ -28,15 +30,40 @@ func (c ponderous) Do(ctx context.Context, calls []banking.Call) ([]banking.Answ
 	return c.core.Do(ctx, calls)
 }
 
+// An undecided core says so instead, and also of every other reserve when it is first asked.
+type undecided struct {
+	*core
+	asked sync.Map
+}
+
+func (c *undecided) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, error) {
+	answers, err := c.core.Do(ctx, calls)
+	for i, call := range calls {
+		if _, again := c.asked.LoadOrStore(call.ID, true); call.Do == banking.Reserve && (call.Memo == "slow" || !again) {
+			answers[i] = banking.Answer{State: banking.Pending}
+		}
+	}
+	return answers, err
+}
+
 func TestOneSlowAnswerFromACoreFailsNoOtherPayment(t *testing.T) {
 	bugs.Open(t, 3423, bugs.Always)
+	payBesideSlowAnswers(t, func(c *core) banking.Core { return ponderous{c} })
+}
+
+func TestAPendingAnswerIsAskedAgainAndFailsNoOtherPayment(t *testing.T) {
+	slow.Test(t)
+	payBesideSlowAnswers(t, func(c *core) banking.Core { return &undecided{core: c} })
+}
+
+func payBesideSlowAnswers(t *testing.T, slowly func(*core) banking.Core) {
 	w := newWorld(t)
 	w.Restart("B/wallet", func(n *pocket.Node) {
 		text, err := os.ReadFile(n.Config.Bank.SecretFile)
 		w.Check(err)
 		secret, err := base64.StdEncoding.DecodeString(strings.TrimSpace(string(text)))
 		w.Check(err)
-		server := httptest.NewServer(banking.Handler(ponderous{w.b}, secret))
+		server := httptest.NewServer(banking.Handler(slowly(w.b), secret))
 		t.Cleanup(server.Close)
 		n.Config.Bank.URL = server.URL
 	})
@@ -55,6 +82,8 @@ func TestOneSlowAnswerFromACoreFailsNoOtherPayment(t *testing.T) {
 		p, err := w.Wallet("A").Wait(t.Context(), o.Sender, o.Key)
 		if w.Check(err); o.Memo != "slow" && p.State != client.Paid {
 			failed++
+		} else if o.Memo == "slow" && p.State == client.Paid {
+			t.Error("a payment was made that the core never agreed to")
 		}
 	}
 	if failed > 0 {

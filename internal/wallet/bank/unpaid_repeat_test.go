@@ -3,10 +3,12 @@ package bank_test
 import (
 	"testing"
 
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 func TestALostUnpaidOrderIsNotToldThatItsKeyIsAnothers(t *testing.T) {
+	slow.Medium(t)
 	w := newWorld(t)
 	backup, o := w.Backup("A/0"), order("rent", "A:2541", "B:nobody", 100)
 	failure := func() string {

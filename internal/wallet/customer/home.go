@@ -71,6 +71,12 @@ func NewHome(c *config.Node, ledger *ledgerclient.Client, out *node.Outbox) *Hom
 // SetTime begins a step or a round.
 func (h *Home) SetTime(now protocol.Instant) { h.now = now }
 
+// Now is the time of this step or round.
+func (h *Home) Now() protocol.Instant { return h.now }
+
+// Request is Do at that time.
+func (h *Home) Request(body wire.Value, done func(*protocol.Reply)) { h.Do(h.now, body, done) }
+
 // Reload adopts a new configuration.
 func (h *Home) Reload(c *config.Node) { h.numbered = c.Wallet.Customers }
 

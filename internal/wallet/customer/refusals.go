@@ -71,7 +71,7 @@ const LostInRestore protocol.Refusal = "lost_in_restore"
 var explanations = map[protocol.Refusal]string{
 	protocol.UnknownLedger:      "no wallet serves the receiver's ledger",
 	protocol.UnknownAccount:     "there is no such account",
-	protocol.NotAuthorized:      "the account exists, but its ledger has not let the wallet act for it: a wallet must watch an account to take payments for it, and own one to pay from it. A connector is paid at its treasury account, if it has one",
+	protocol.NotAuthorized:      "the account exists, but its ledger has not let the wallet act for it: a wallet must watch an account to take payments for it, and own one to pay from it. A connector is paid at its treasury account, if it has one: add -treasury to its address",
 	protocol.Unsupported:        "cannot do what this payment needs",
 	protocol.NotFound:           "there is no such payment",
 	protocol.KeyReused:          "this key was already used for a different order",

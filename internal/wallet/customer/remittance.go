@@ -89,6 +89,8 @@ type Received struct {
 	// These are nil if its letter went with our key.
 	Original *protocol.Original
 	Parties  *protocol.Parties
+	Ledgers  []string       // Of its route.
+	Sent     *protocol.Sent // Nil too if it had no party data.
 }
 
 // Unreturnable says why the account's present holder cannot return it, or is OK.

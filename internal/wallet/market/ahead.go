@@ -18,16 +18,21 @@ const (
 	// Within aheadLull of a payment it leaves aheadGap between them, since under load the links that are needed come first.
 	aheadLull = time.Second
 	aheadGap  = 100 * time.Millisecond
+	// It greets so many peers in each greetGap, which takes a fifth of that.
+	greetAtOnce = 16
+	greetGap    = 10 * time.Millisecond
 	// strangerHops is how much further a firm seems that does not trust all our notaries. Fewer of our payments can use it.
 	strangerHops = 2
 )
 
 type linkingAhead struct {
-	chosen  *config.Directory // In which the peers were chosen. Nil until they are.
-	unasked []*Peer
-	asked   []*Peer
-	busy    protocol.Instant // When a payment last passed.
-	woke    protocol.Instant
+	chosen    *config.Directory // In which the peers were chosen. Nil until they are.
+	unasked   []*Peer
+	asked     []*Peer
+	ungreeted []*Peer
+	greeted   protocol.Instant
+	busy      protocol.Instant // When a payment last passed.
+	woke      protocol.Instant
 }
 
 // linkAhead chooses the peers once it knows all that it soon will of the market, and wakes a few at a time.
@@ -49,6 +54,42 @@ func (m *Market) linkAhead() {
 	}
 }
 
+// greetAhead does what a first payment would for each peer that is linked: it shows the charters, and both ends work out the key for letters.
+// That is half a handshake's work. Once there are payments it leaves the rest to them.
+func (m *Market) greetAhead() {
+	a := &m.ahead
+	switch {
+	case len(a.ungreeted) == 0:
+	case m.lately(a.busy):
+		a.ungreeted = nil
+	case !m.provided:
+	case m.now.Sub(a.greeted).Abs() < greetGap:
+		m.out.WakeAt(a.greeted.Add(greetGap))
+	default:
+		n := min(len(a.ungreeted), greetAtOnce)
+		for _, p := range a.ungreeted[:n] {
+			m.greet(p)
+		}
+		if a.ungreeted, a.greeted = a.ungreeted[n:], m.now; len(a.ungreeted) > 0 {
+			m.out.WakeAt(m.now.Add(greetGap))
+		}
+	}
+}
+
+func (m *Market) greet(p *Peer) {
+	if !p.linked || p.Name == m.config.Name {
+		return
+	}
+	for _, c := range m.running() {
+		if p.club.Join(c.members).Viable() {
+			m.Show(p, c.id, c.charter)
+		}
+	}
+	if m.Payee != nil {
+		m.Payee(p)
+	}
+}
+
 func (m *Market) lately(t protocol.Instant) bool { return m.now.Sub(t).Abs() < aheadLull }
 
 // linking is how many peers a wallet with no payments has yet to hear from, of those that it links ahead to.
@@ -56,18 +97,25 @@ func (m *Market) linking() int {
 	if m.lately(m.ahead.busy) {
 		return 0
 	}
-	return len(m.ahead.unasked) + len(m.ahead.asked)
+	ungreeted := 0
+	if m.provided {
+		ungreeted = len(m.ahead.ungreeted)
+	}
+	return len(m.ahead.unasked) + len(m.ahead.asked) + ungreeted
 }
 
 // chooseNear marks the peers that payments are likeliest to need, and returns them, the nearest first.
 func (m *Market) chooseNear() []*Peer {
-	hops, room := m.hopsFromHome(), m.config.LinkToAll()
+	hops, room := m.hopsFromHome(), m.config.LinkAhead()
 	far := map[*Peer]int{}
 	var near []*Peer
 	for _, p := range m.listers {
 		if p.near = false; p.kept {
 			room--
-		} else if n, leads := leadsAway(p, hops); leads {
+		} else if n, leads := leadsAway(p, hops); leads || m.small() {
+			if !leads {
+				n = protocol.MaxHops
+			}
 			if bits.OnesCount64(p.club.Notaries) < len(m.notaries) {
 				n += strangerHops
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
@@ -18,6 +19,9 @@ type conduct struct {
 	lag     time.Duration    // A moving average of how long its answers come after the receiver's.
 	slow    bool             // An answer since the last that was timed seemed late.
 	resting protocol.Instant // It has let a proposal time out, and is passed over until then.
+
+	machine      node.Crowding    // What it has said of its machine,
+	machineUntil protocol.Instant // and until when that stands.
 
 	answered protocol.Instant // When it last answered any question,
 	latest   uint64           // and the highest tag that it has.
@@ -44,6 +48,9 @@ func (m *Market) TimeAnswer(connector *Peer, lag time.Duration) {
 	}
 }
 
+// Cramped reports whether a connector has said that its machine is much more crowded than ours.
+func (m *Market) Cramped(c *Peer) bool { return m.now < c.machineUntil && c.machine.Exceeds(m.Machine) }
+
 // Lagging reports whether a connector's answers have lately been slow enough that each should be timed.
 func (c *conduct) Lagging() bool { return c.slow || c.lag > leastLag/8 }
 
@@ -62,13 +69,15 @@ func (c *conduct) Nearing(tag uint64, since protocol.Instant) bool {
 
 // TimedOut passes over a peer that has not answered a proposal.
 func (m *Market) TimedOut(p *Peer) {
+	if !p.silent {
+		m.watch(p) // Gives it something to say when it is back. Once is enough, and it may only be behind.
+	}
 	p.silent, p.resting = true, m.now.Add(restTime)
 	if p.Role == config.Wallet {
 		p.MayLag(m.now)
 	} else {
 		p.Doubt(m.now)
 	}
-	m.watch(p) // Gives it something to say when it is back.
 }
 
 // Unquote notes connectors that have refused a sender whom a dearer route might have served.
@@ -116,7 +125,7 @@ func (s senders) forget(now protocol.Instant, after time.Duration) {
 // Quotable returns the plan to quote, given the cheapest by list prices. Senders take their max_cost
 // from a quote, so it must cover a route that will carry the payment. That still tries the cheapest first.
 func (m *Market) Quotable(o *Order, mode protocol.Mode, deadline protocol.Instant, cheapest *Plan) *Plan {
-	doubtful := func(e *Edge) bool { return !m.Dependable(e, o.Sender) }
+	doubtful := func(e *Edge) bool { return !m.Dependable(e, o.Sender, mode) }
 	sure := func(e *Edge, _ protocol.Amount) bool { return !doubtful(e) }
 	if !slices.ContainsFunc(cheapest.Edges, doubtful) {
 		return m.Uncrowded(cheapest, o, mode, deadline, sure)
@@ -128,8 +137,8 @@ func (m *Market) Quotable(o *Order, mode protocol.Mode, deadline protocol.Instan
 }
 
 // Dependable reports whether a sender's quotes use an edge even if there is another way.
-func (m *Market) Dependable(e *Edge, sender string) bool {
-	return e.Connector.Reachable() && !m.Avoids(e, sender) && !e.Connector.unquoted(m.now, sender)
+func (m *Market) Dependable(e *Edge, sender string, mode protocol.Mode) bool {
+	return e.Connector.Reachable() && !m.Avoids(e, sender) && !m.Stalls(e, mode) && !e.Connector.unquoted(m.now, sender)
 }
 
 // A Carriage is a paid attempt. Its connectors were in touch with their ledgers at some time between these two.
@@ -137,9 +146,12 @@ type Carriage struct{ Prepared, Settled protocol.Instant }
 
 // Carried notes one.
 func (m *Market) Carried(plan *Plan, hops []protocol.Hop, paid Carriage) {
+	m.Passed(plan)
 	for i := range len(hops) - 1 {
 		if c, in, out := m.carrier(plan, hops, i); c != nil {
 			in.carried, out.carried = paid, paid
+			c.clear(m.now)
+			c.across(hops[i].Ledger, hops[i+1].Ledger).clear(m.now)
 			c.alive, c.tried = max(c.alive, m.now.Add(paid.Prepared.Sub(paid.Settled))), 0
 			c.goodwill = min(c.goodwill+1, mostOverruns*paymentsForOverrun)
 		}

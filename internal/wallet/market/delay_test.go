@@ -14,6 +14,7 @@ import (
 	"example.com/relay/internal/wallet/market/route"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/lab/testkit/firms"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -494,6 +495,7 @@ func TestAReplacementLeavesOutWhomOtherLedgersMiss(t *testing.T) {
 }
 
 func TestALedgerCannotUseUpTheNotariesSeats(t *testing.T) {
+	slow.Medium(t)
 	g := newGlobe(t)
 	g.charter("n0 n1 n2 n3")
 	for round := range 256 {
@@ -553,6 +555,29 @@ func TestALedgerCanFrameAConnectorOnlyOnItself(t *testing.T) {
 	g.Blame(g.Peer("near"), "1", hops("near", "X", "Y"))
 	if !g.avoids("near", "A", "B") {
 		t.Error("it has offended where no one ledger could frame it, and is still used")
+	}
+}
+
+func TestOneSendersWordSteersOthersOnlyWhileNothingGetsPast(t *testing.T) {
+	g := newGlobe(t)
+	e := &market.Edge{Connector: g.Peer("near"), Pair: protocol.Pair{From: "A", To: "B"}}
+	blame := func() { g.Blame(e.Connector, "flood", hops("near", "A", "B")) }
+	plan := g.plan(protocol.Universal, 100, 1e4)
+	plan.Edges = []*market.Edge{e}
+	if blame(); !g.Stalls(e, protocol.Universal) || g.Stalls(e, protocol.Atomic) {
+		t.Error("want it avoided by payments that cannot be called off, and by no others")
+	}
+	for range 10 {
+		g.Passed(plan)
+		g.pass(500 * ms)
+		if blame(); g.Stalls(e, protocol.Universal) {
+			t.Fatal("it goes on forwarding, and one sender has had it avoided")
+		}
+	}
+	g.pass(time.Second)
+	blame()
+	if g.pass(10 * time.Second); g.Stalls(e, protocol.Universal) {
+		t.Error("it is avoided for good")
 	}
 }
 

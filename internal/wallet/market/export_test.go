@@ -1,6 +1,7 @@
 package market
 
 import (
+	"example.com/relay/internal/wallet/market/route"
 	"example.com/relay/protocol"
 )
 
@@ -11,3 +12,6 @@ const (
 )
 
 func (m *Market) Charters() protocol.Chartered { return m.charters }
+
+// Drawn is the graph as it stands, or nil.
+func (m *Market) Drawn() *route.Graph[*Peer] { return m.edges }

@@ -23,10 +23,8 @@ const (
 	// One wallet may show an old listing, so hearsay counts only when all our sources have spoken, or have had so many reviews to.
 	minSought = 2
 	// maxVisits bounds those of one review, since while a whole network starts nearly every peer is unknown.
-	maxVisits   = 4
-	checkEvery  = 30 * time.Second // From one visit at random to the next.
-	redrawEvery = time.Second      // How long a delay, or a price that is only hearsay, may wait to be routed by.
-	redrawFirms = 512              // It waits as long again for each so many firms.
+	maxVisits  = 4
+	checkEvery = 30 * time.Second // From one visit at random to the next.
 )
 
 // hearing is the state of that.
@@ -38,7 +36,6 @@ type hearing struct {
 
 	reviewed protocol.Instant // Zero while every peer is kept and has spoken for itself.
 	checked  protocol.Instant
-	redraw   protocol.Instant // Since when the graph has lacked some hearsay. Zero if it does not.
 }
 
 // allow gives each wallet twice what an honest one can pass on.
@@ -169,21 +166,7 @@ func (m *Market) relayed(from *Peer, msg *protocol.Hearsay) {
 	if news && wellFormed(l) && m.hearing.checks.Allow(m.now, from.Name, 1) && signed(replica.Key, l.Statement(), l) {
 		wallet.ledgers = l
 		m.redrawSite(replica.Ledger)
-		m.redrawEdges(was == nil)
+		m.retime(was == nil)
 		m.spreader.Tell(m.now, replica.Ledger, msg, from.Name, was == nil)
-	}
-}
-
-// redrawWait keeps the share of our time that goes to making graphs from growing with the network.
-func (m *Market) redrawWait() time.Duration {
-	return redrawEvery * time.Duration(1+len(m.listers)/redrawFirms)
-}
-
-// redrawEdges has the graph made again, at once or soon. That takes time in proportion to the network, and hearsay comes from all of it.
-func (m *Market) redrawEdges(atOnce bool) {
-	if atOnce {
-		m.edges = nil
-	} else {
-		m.hearing.redraw = cmp.Or(m.hearing.redraw, m.now)
 	}
 }

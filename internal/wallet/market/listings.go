@@ -123,8 +123,10 @@ func (m *Market) adoptUnder(p *Peer, l *protocol.Listing, from string, good func
 	switch {
 	case p.Role == config.Wallet:
 		m.redrawSite(p.Ledger) // No edge rests on a wallet's word.
-	case rerouted || from != "":
-		m.redrawEdges(rerouted)
+	case rerouted:
+		m.edges = nil
+	case from != "":
+		m.repriceSoon(p)
 	default:
 		m.reprice(p)
 	}
@@ -141,15 +143,6 @@ func sameRoutes(a, b *protocol.Listing) bool {
 // signed keeps nothing of the key, since few of a large network's are used again soon.
 func signed(key protocol.PublicKey, statement protocol.Hash, l *protocol.Listing) bool {
 	return protocol.VerifyOnce([]protocol.Check{{Key: key, Hash: statement, Signature: l.Signature}})
-}
-
-// reprice brings a connector's edges up to date, whose pairs are the same but for their prices.
-func (m *Market) reprice(p *Peer) {
-	for _, pair := range p.listing.Pairs {
-		if m.edges != nil && (pair.Gap > config.LongestLock || !route.Reprice(m.edges, p, pair)) {
-			m.edges = nil
-		}
-	}
 }
 
 func signerOf(firm *protocol.Entry, l *protocol.Listing, good func(protocol.Key) bool) (protocol.Key, bool) {
@@ -209,7 +202,7 @@ func (m *Market) ListedAtHome(replica string, l *protocol.Listing) {
 	if !slices.Contains(m.home.Replicas, replica) || !wellFormed(l) {
 		return
 	}
-	m.redrawEdges(m.listings.home == nil)
+	m.retime(m.listings.home == nil)
 	m.listings.home = &protocol.Hearsay{Lister: replica, Listing: *l}
 	m.redrawSite(m.home.ID)
 	m.spreader.Tell(m.now, m.home.ID, m.listings.home, "", false)

@@ -12,7 +12,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link/delay"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/node/counts"
 	"example.com/relay/internal/wallet/market/gossip"
 	"example.com/relay/internal/wallet/market/route"
 	"example.com/relay/protocol"
@@ -20,6 +19,12 @@ import (
 
 // A Market is what a wallet knows of the other firms.
 type Market struct {
+	// Payee and Payer, if set, prepare for letters to a peer, and from one. See ahead.go.
+	Payee func(*Peer)
+	Payer func(writer, reader protocol.PublicKey)
+	// Machine is how crowded ours is.
+	Machine node.Crowding
+
 	lists counterparties
 
 	config  *config.Node
@@ -32,8 +37,11 @@ type Market struct {
 	peers    map[string]*Peer
 	listers  []*Peer // Connectors and then wallets, in the directory's order.
 	notaries []*Peer // Those we trust, in the order of our trust. Nil if not in the directory.
+	shut     bool    // See Open.
 	unheard  int
 	surveyed bool // It has heard from everyone, whoever has gone since.
+
+	onset, loadedAt protocol.Instant // When the longest beat began, and when it last held.
 
 	listings listings
 	hearing  hearing
@@ -46,7 +54,8 @@ type Market struct {
 	timings  timings
 	archive  archive
 	keeper   keeper
-	edges    *route.Graph[*Peer] // Nil when a listing has changed.
+	edges    *route.Graph[*Peer] // Nil when the routes have changed.
+	lacking  lacking
 	committees
 
 	sounding   []*Peer // See pulse.go.
@@ -55,7 +64,7 @@ type Market struct {
 
 // New starts watching the peers that it keeps.
 func New(c *config.Node, out *node.Outbox, now protocol.Instant) *Market {
-	m := &Market{config: c, home: c.Network.Ledger(c.Self().Ledger), out: out, now: now, started: now, listings: newListings()}
+	m := &Market{config: c, home: c.Network.Ledger(c.Self().Ledger), out: out, now: now, started: now, shut: true, listings: newListings()}
 	m.endings = map[string][]protocol.CommitteeID{}
 	m.charters, m.records = protocol.Chartered{}, map[protocol.CommitteeID]*protocol.Charter{}
 	m.meter = delay.NewMeter(c.Key.Secret("echoes", &now), out)
@@ -89,6 +98,10 @@ func (m *Market) Step(p *Peer, input any) {
 		m.watch(p)
 	case *protocol.Room:
 		m.roomed(p, msg)
+	case *protocol.Crowded:
+		if !m.Settling() {
+			p.machine, p.machineUntil = node.Crowding(msg.Percent), m.now.Add(protocol.CrowdedFor)
+		}
 	case *protocol.Limits:
 		m.limited(p, msg)
 	case *protocol.Pledge:
@@ -119,12 +132,29 @@ func (m *Market) Step(p *Peer, input any) {
 	case *protocol.Unattended:
 		p.noStanding = msg.None
 	case *protocol.Charter:
-		m.shown(p, *msg)
+		if m.shown(p, *msg); m.Payer != nil && p.Role == config.Wallet {
+			m.Payer(p.Reader(m.now), m.config.Self().Reader(m.now))
+		}
 	}
 }
 
 // Strain says how long the process has lately had to wait for a CPU.
 func (m *Market) Strain(s node.Strain) { m.meter.Strain = s }
+
+// Beat says how long the network gathers its work.
+func (m *Market) Beat(every time.Duration) {
+	if every >= protocol.LongestLedgerBeat && m.meter.Beat < protocol.LongestLedgerBeat && m.now.Sub(m.loadedAt).Abs() > node.Settling {
+		m.onset = m.now
+	}
+	if m.meter.Beat = every; every >= protocol.LongestLedgerBeat {
+		m.loadedAt = m.now
+	}
+}
+
+// Settling reports whether the network has only lately come under the longest beat. Everybody seems slow then.
+func (m *Market) Settling() bool {
+	return m.meter.Beat >= protocol.LongestLedgerBeat && m.now.Sub(m.onset).Abs() < node.Settling
+}
 
 // Busy says that payments are passing through our ledger.
 func (m *Market) Busy() {
@@ -151,6 +181,8 @@ func (m *Market) Ready() {
 	m.keepSounding()
 	m.review()
 	m.linkAhead()
+	m.greetAhead()
+	m.drawAhead()
 	m.meter.Ready(m.now)
 	m.relist()
 	m.spreader.Ready(m.now)
@@ -271,30 +303,4 @@ func (m *Market) survey() {
 			}
 		}
 	}
-}
-
-// graph has an edge for each pair that a connector lists.
-func (m *Market) graph() *route.Graph[*Peer] {
-	m.followLists()
-	if h := &m.hearing; h.redraw != 0 && (m.edges == nil || m.now.Sub(h.redraw).Abs() >= m.redrawWait()) {
-		m.edges, h.redraw = nil, 0
-	}
-	if m.edges != nil {
-		return m.edges
-	}
-	counts.Graphs.Add(1)
-	g := new(route.Graph[*Peer])
-	for _, p := range m.listers {
-		// A connector's accounts have its name, so it must have one that an account can.
-		if p.Role != config.Connector || p.listing == nil || !protocol.ValidName(p.Name) || p.Name == protocol.Mint {
-			continue
-		}
-		for _, pair := range p.listing.Pairs {
-			if m.joins(&pair) && m.admits(p, &pair) && 0 <= pair.Gap && pair.Gap <= config.LongestLock {
-				g.Add(route.Edge[*Peer]{Connector: p, Pair: pair, Club: p.club, Delay: m.crossing(p.Name, &pair)})
-			}
-		}
-	}
-	m.edges = g
-	return g
 }

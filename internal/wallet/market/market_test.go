@@ -183,3 +183,13 @@ func TestNoCommitteeIsReplacedWhileLinksAreStillComing(t *testing.T) {
 		t.Error("it waits for ever")
 	}
 }
+
+func TestASilentPeerIsAskedForItsListingOnce(t *testing.T) {
+	c := wallettest.New(t)
+	for range 100 {
+		c.Market.TimedOut(c.Market.Peer("honest"))
+	}
+	if c.Round(""); len(wallettest.Sent[*protocol.WatchListing](c)) != 1 {
+		t.Errorf("it is sent %d", len(wallettest.Sent[*protocol.WatchListing](c)))
+	}
+}

@@ -13,6 +13,8 @@ type Peer struct {
 	*config.Member
 	kept     bool // We watch it whether or not it is in use.
 	near     bool // Likewise, but it is not passed over until it has answered. See ahead.go.
+	recalled bool // It is not kept merely because the network is small. See deferRecalled.
+	greeted  bool // It has been queued for greetAhead.
 	source   bool // A wallet that we ask for every listing,
 	informed bool // and that has sent all that it had.
 	watched  bool // We want a link with it. Otherwise it sleeps.
@@ -30,6 +32,7 @@ type Peer struct {
 	unread    *protocol.Listing // A later one, which waits its turn.
 	ledgers   *protocol.Listing // The latest that a wallet has passed on from its ledger.
 	firstHand bool              // The listing is not hearsay.
+	repriced  bool              // The graph has yet to be given its prices.
 	club      route.Club
 	sought    int                                       // For how many reviews our sources have been asked for its listing.
 	shown     map[protocol.CommitteeID]protocol.Instant // The charters sent on this link.

@@ -17,6 +17,10 @@ type offences struct {
 	penalty, witnessPenalty penalty
 	witness                 string
 	placed                  protocol.Instant // The latest that can only have been on this span.
+	// When everybody's penalty has ended, it gets one payment in each firstPenalty until it has carried one.
+	probed, cleared protocol.Instant
+	// When it was last blamed on this span, and when any sender's payment last got past it there.
+	blamed, passed protocol.Instant
 }
 
 // A span is two ledgers, in order of name.
@@ -29,7 +33,29 @@ func (s span) touches(other span) bool {
 }
 
 func (o *offences) count(now protocol.Instant, sender string) bool {
-	return o != nil && (now < o.penalty.until || now < o.witnessPenalty.until && sender == o.witness)
+	return o != nil && (now < o.penalty.until || now < o.probed.Add(firstPenalty) || now < o.witnessPenalty.until && sender == o.witness)
+}
+
+// probe notes that money is being locked for the connector.
+func (o *offences) probe(now protocol.Instant) {
+	if o != nil && o.cleared < o.penalty.until && o.penalty.until <= now && now.Sub(o.penalty.until) <= forgiveness {
+		o.probed = now
+	}
+}
+
+// clear notes that it has carried a payment.
+func (o *offences) clear(now protocol.Instant) {
+	if o != nil && o.probed != 0 {
+		o.probed, o.cleared = 0, now
+	}
+}
+
+// across returns its offences between two ledgers, or nil.
+func (p *Peer) across(a, b string) *offences {
+	if len(p.between) == 0 {
+		return nil
+	}
+	return p.between[spanOf(a, b)]
 }
 
 // Avoided reports whether a sender should use the connector only if there is no other way, whatever the pair.
@@ -40,7 +66,28 @@ func (p *Peer) Avoided(now protocol.Instant, sender string) bool {
 // Avoids reports whether a sender should use an edge only if there is no other way.
 func (m *Market) Avoids(e *Edge, sender string) bool {
 	c := e.Connector
-	return c.Avoided(m.now, sender) || len(c.between) > 0 && c.between[spanOf(e.Pair.From, e.Pair.To)].count(m.now, sender)
+	return c.Avoided(m.now, sender) || c.across(e.Pair.From, e.Pair.To).count(m.now, sender)
+}
+
+// Stalls reports whether a universal payment should use an edge only if there is no other way, though one sender alone has been let down there.
+// Such a payment cannot be called off, and nothing else has got past the connector either, so it is not merely serving a flood last.
+// Once it has let down several, everybody's penalty takes over.
+func (m *Market) Stalls(e *Edge, mode protocol.Mode) bool {
+	if mode != protocol.Universal {
+		return false
+	}
+	o := e.Connector.across(e.Pair.From, e.Pair.To)
+	return o != nil && o.penalty.until <= o.blamed && o.passed < o.blamed.Add(-freshFor) && m.now < min(o.witnessPenalty.until, o.blamed.Add(doubtTime))
+}
+
+// Passed notes that an attempt has reached its receiver.
+func (m *Market) Passed(plan *Plan) {
+	for i := 0; plan != nil && i < len(plan.Edges); i++ {
+		e := plan.Edges[i]
+		if o := e.Connector.across(e.Pair.From, e.Pair.To); o != nil {
+			o.passed = m.now
+		}
+	}
 }
 
 // Shunned reports whether any sender avoids any of its pairs.
@@ -76,6 +123,7 @@ func (m *Market) Blame(c *Peer, sender string, hops []protocol.Hop) {
 	}
 	for _, s := range spans {
 		c.on(s).Penalize(m.now, sender)
+		c.on(s).blamed = m.now
 	}
 	if len(spans) == 0 { // It is the receiver's wallet.
 		c.Penalize(m.now, sender)

@@ -140,6 +140,13 @@ func (m *Market) missedAnywhere() (notaries uint64) {
 
 // Chosen takes note that a payment will use a plan, and founds a better committee for such plans when that would pay.
 func (m *Market) Chosen(p *Plan) {
+	for _, e := range p.Edges {
+		e.Connector.probe(m.now)
+		e.Connector.across(e.Pair.From, e.Pair.To).probe(m.now)
+	}
+	if up, _ := m.notariesUp(); m.Settling() && p.Club.Notaries&^up == 0 {
+		return
+	}
 	if p.Charter != nil && m.loaded(p.Club) {
 		m.relieve(p)
 	}

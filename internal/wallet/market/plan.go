@@ -32,6 +32,8 @@ type Order struct {
 	Mode     client.Mode
 	Urgency  int  // As in route.Score.
 	Patient  bool // Even a search with a filter counts on notaries that are down.
+	// Toll, unless nil, is the time that it is taken to cost to pay an amount out by an edge. Only the quickest route for its price is then looked for.
+	Toll func(e *Edge, out protocol.Amount) time.Duration
 
 	// Exact has the sender pay all of MaxCost. Unless the order is Quoted, Amount is then only the least that the receiver gets.
 	Exact     bool
@@ -223,6 +225,9 @@ func (s *search) best(club *route.Club, committees []running) *Plan {
 		t, to := &s.timings, q.To
 		q.Charge = func(e *Edge) time.Duration { return t.chargeOn(e, to) }
 	}
+	if q.Toll = s.order.Toll; q.Toll != nil {
+		q.Urgency = s.order.Urgency
+	}
 	graph := s.graph()
 	r := graph.Cheapest(q)
 	if r == nil || r.Cost() > s.order.MaxCost {
@@ -233,7 +238,7 @@ func (s *search) best(club *route.Club, committees []running) *Plan {
 	if s.mode == protocol.Universal {
 		q.Urgency *= 2 // Each delay comes again on the way back.
 	}
-	for tries := 0; tries < 3 && cheapest != nil && r.Delay > r.Least && q.Urgency > 0; tries++ {
+	for tries := 0; tries < 3 && cheapest != nil && q.Toll == nil && r.Delay > r.Least && q.Urgency > 0; tries++ {
 		switch quick := graph.Cheapest(q); {
 		case quick == nil, quick.Cost() > s.order.MaxCost:
 		case slices.Equal(quick.Edges, r.Edges):

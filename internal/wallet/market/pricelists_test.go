@@ -58,3 +58,24 @@ func TestListingsThatWereSavedWithoutLimitsAreRecalled(t *testing.T) {
 		t.Errorf("it has %+v", l)
 	}
 }
+
+func TestNewPricesAreSavedInALullOrAfterTenMinutes(t *testing.T) {
+	for busy, want := range map[time.Duration]time.Duration{0: 5 * time.Second, time.Minute: 65 * time.Second, time.Hour: 10 * time.Minute} {
+		c, start := wallettest.New(t), clock.Add(time.Hour)
+		c.Market.RecallListings(nil, func([]byte) error { return nil })
+		c.Step(clock, "cheap", wallettest.Signed("cheap", clock, 7))
+		outcome, _ := c.Ready(clock).Jobs[0]()
+		c.Market.Kept(outcome.(market.ListingsKept))
+
+		c.Step(start, "cheap", wallettest.Signed("cheap", start, 8))
+		waited := time.Duration(0)
+		for ; waited < time.Hour && len(c.Ready(start.Add(waited)).Jobs) == 0; waited += time.Second {
+			if waited <= busy {
+				c.Market.Busy()
+			}
+		}
+		if waited != want {
+			t.Errorf("with payments for %v, it saved them after %v", busy, waited)
+		}
+	}
+}

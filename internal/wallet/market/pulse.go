@@ -15,6 +15,7 @@ const (
 	// freshFor leaves a commit's time of the second after which nothing is to be locked for a silent connector.
 	freshFor = 800 * time.Millisecond
 	// To ask a distant connector first would cost a payment a round trip. So it is sent an echo every soundEvery, until soundFor after its last use.
+	distant    = 50 * time.Millisecond
 	soundEvery = 400 * time.Millisecond
 	soundFor   = 20 * time.Second
 )
@@ -41,7 +42,7 @@ func (m *Market) Lively(c *Peer, mode protocol.Mode) bool {
 	switch trip := m.RoundTrip(c); {
 	case mode != protocol.Atomic:
 		return false
-	case trip < Worthwhile:
+	case trip < distant:
 		return c.tried == 0 || m.now.Sub(c.tried).Abs() < freshFor+lag
 	default:
 		return c.sounded == 0 || m.now.Sub(c.sounded) < trip+soundEvery+lag
@@ -52,7 +53,7 @@ func (m *Market) Lively(c *Peer, mode protocol.Mode) bool {
 func (m *Market) Sound(plan *Plan, mode protocol.Mode) {
 	for _, e := range plan.Edges {
 		c := e.Connector
-		if m.now.Sub(c.alive) < soundEvery || m.RoundTrip(c) < Worthwhile {
+		if m.now.Sub(c.alive) < soundEvery || m.RoundTrip(c) < distant {
 			continue
 		}
 		if m.sound(c); mode == protocol.Universal {

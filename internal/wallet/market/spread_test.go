@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
@@ -109,6 +110,33 @@ func TestACommitteeIsNearOnlyIfAllItsMembersAre(t *testing.T) {
 		g.charter("n0 n1 n2 n3")
 		if g.Near(&g.plan(protocol.Atomic, 100, 1e4).Charter.Committee) != near {
 			t.Errorf("with a member %v away, near is %v", place, !near)
+		}
+	}
+}
+
+// In national, the first five seconds of load had 41 committees founded, which made them twenty.
+func TestOnlyADeadMemberIsReplacedWhileTheNetworkSettles(t *testing.T) {
+	for name, fail := range map[string]func(*globe){
+		"dead":   func(g *globe) { g.Unlink(g.Peer("n1")) },
+		"missed": func(g *globe) { g.missing["B"] = "n1" },
+		"loaded": func(g *globe) {
+			for _, name := range notaries[:4] {
+				g.Step(g.Peer(name), &protocol.Charters{Willing: true, Loaded: true})
+			}
+		},
+	} {
+		g := newGlobe(t)
+		clear(g.place)
+		g.charter("n0 n1 n2 n3")
+		g.pass(time.Minute)
+		fail(g)
+		g.survey()
+		g.Beat(protocol.LongestBeat)
+		if g.pay(node.Settling-time.Second, protocol.Atomic, prompt); g.founded != nil != (name == "dead") {
+			t.Errorf("%s: at first it founds %q", name, g.founded)
+		}
+		if g.pay(25*time.Second, protocol.Atomic, prompt); len(g.founded) != 1 {
+			t.Errorf("%s: in the end it founds %q", name, g.founded)
 		}
 	}
 }

@@ -36,7 +36,7 @@ func (m *Market) keep() map[*Peer]bool {
 		return nil // We have been expelled.
 	}
 	m.chooseSources(slices.Concat(wallets[self+1:], wallets[:self]))
-	kept, small := map[*Peer]bool{}, len(m.listers) <= m.config.LinkToAll()
+	kept, small := map[*Peer]bool{}, m.small()
 	for i, p := range wallets {
 		if small || i == self || p.source {
 			kept[p] = true
@@ -44,11 +44,32 @@ func (m *Market) keep() map[*Peer]bool {
 	}
 	apart := max(len(wallets)/sponsors, 1)
 	for i, p := range connectors {
-		if place := (i + self) % len(wallets); small || place%apart == 0 && place/apart < sponsors {
+		if place := (i + self) % len(wallets); small && !p.recalled || place%apart == 0 && place/apart < sponsors {
 			kept[p] = true
 		}
 	}
 	return kept
+}
+
+// small reports whether we are to have a link with every peer.
+func (m *Market) small() bool { return len(m.listers) <= m.config.LinkToAll() }
+
+// deferRecalled leaves the connectors whose listings an earlier run saved to linkAhead, if they are many. Acceptances may be falling due,
+// and hundreds of handshakes would take the CPU that those need. See journal/a-fault-at-peak.md.
+func (m *Market) deferRecalled() {
+	if !m.shut || len(m.listers) <= aheadAtOnce {
+		return
+	}
+	for _, p := range m.listers {
+		p.recalled = p.listing != nil && !p.linked
+	}
+	kept := m.keep()
+	for _, p := range m.listers {
+		if p.kept && !kept[p] {
+			p.kept, p.watched = false, p.wanted > m.now
+			m.setLost(p, false)
+		}
+	}
 }
 
 // chooseSources is given the other wallets, from the next one on. A new directory seldom changes its choice.
@@ -96,10 +117,21 @@ func (m *Market) watch(p *Peer) {
 	case !p.watched:
 	case p.Role == config.Notary:
 		m.out.Send(p.Name, &protocol.WatchCharters{})
+	case m.shut:
 	default:
 		m.out.Send(p.Name, &protocol.WatchListing{})
 		if p.source {
 			m.out.Send(p.Name, &protocol.WatchMarket{})
+		}
+	}
+}
+
+// Open has it ask connectors and wallets for their news. Until then it links only to notaries.
+func (m *Market) Open() {
+	if m.shut {
+		m.shut = false
+		for _, p := range m.listers {
+			m.watch(p)
 		}
 	}
 }
@@ -126,7 +158,9 @@ func (m *Market) setLinked(p *Peer, linked bool) {
 	if linked && !p.linked && p.kept && p.Role != config.Connector && p.Name != m.config.Name {
 		m.meter.Measure(m.now, p.Name)
 	}
-	p.linked = linked
+	if p.linked = linked; linked && !p.greeted && p.Role != config.Notary {
+		p.greeted, m.ahead.ungreeted = true, append(m.ahead.ungreeted, p)
+	}
 	m.setLost(p, !linked)
 }
 

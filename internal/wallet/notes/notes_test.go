@@ -2,6 +2,7 @@ package notes
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"reflect"
 	"testing"
@@ -55,14 +56,33 @@ func TestANoteAndAStubAreReadAsTheyWereWritten(t *testing.T) {
 		if got, err := Read(w.Note(want)); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: the note %+v is read as %+v (%v)", name, want, got, err)
 		}
-		attempt, got, err := ReadStub(w.Stub(2, want), &protocol.Terms{Mode: want.Mode, Deadline: deadline})
-		if err != nil {
-			t.Fatal(err)
+		var gist protocol.Gist
+		if read := gist.Read(w.Note(want), true); !read || string(gist.Ledger)+":"+string(gist.Account) != want.Order.Receiver.String() ||
+			gist.Least != want.Order.Amount || (gist.Most != gist.Least) != (name == "another last hop") || gist.Last != want.Last {
+			t.Errorf("%s: a ledger reads %+v (%v)", name, gist, read)
 		}
-		got.Locked, got.Tidy, got.Failure, got.Last, got.Grant.Name, got.Grant.Key = want.Locked, want.Tidy, want.Failure, want.Last, want.Grant.Name, want.Grant.Key
-		got.Grant.Signature = want.Grant.Signature
-		if attempt != 2 || !reflect.DeepEqual(got, want) {
-			t.Errorf("%s: the stub of %+v is read as %+v", name, want, got)
+		var earlier packedStub
+		earlier.Attempt.pack(want, true)
+		earlier.Number, earlier.Until = 2, want.Grant.Until
+		for i, number := range []int{0, 2, 2} {
+			sealed, grant := w.Stub(number, want)
+			if i == 2 {
+				sealed, grant = wire.Encode(&earlier), want.Grant.Signature[:]
+			}
+			terms := &protocol.Terms{Mode: want.Mode, Deadline: deadline}
+			for n := range sealed {
+				if _, _, err := ReadStub(sealed[:n], grant, terms); err == nil {
+					t.Errorf("%s: %d bytes pass for a stub", name, n)
+				}
+			}
+			attempt, got, err := ReadStub(sealed, grant, terms)
+			if err != nil {
+				t.Fatal(err)
+			}
+			got.Locked, got.Tidy, got.Failure, got.Last, got.Grant.Name, got.Grant.Key = want.Locked, want.Tidy, want.Failure, want.Last, want.Grant.Name, want.Grant.Key
+			if attempt != number || !reflect.DeepEqual(got, want) {
+				t.Errorf("%s: the stub of %+v is read as %+v", name, want, got)
+			}
 		}
 	}
 }
@@ -70,8 +90,12 @@ func TestANoteAndAStubAreReadAsTheyWereWritten(t *testing.T) {
 func TestAUsualNoteIsSmallAndEndsWithItsGrant(t *testing.T) {
 	var w Writer
 	own, ends := bytes.CutSuffix(w.Note(usual()), wire.Encode(&usual().Grant))
-	stub := len(w.Stub(0, usual()))
-	if t.Logf("a note has %d bytes before its grant, and a stub %d", len(own), stub); !ends || len(own) > 150 || stub > 136 {
+	sealed, grant := w.Stub(0, usual())
+	if pinned := "02242e0199c0de12347abc8def0123456789ab0100000000000000000000000000000130313233343536184c3033303635343332313831323334353637c8d007d0f70764c0a9070a30204330303180e8070a310b3298e0070a320b33b0d807"; hex.EncodeToString(sealed) != pinned || !bytes.HasSuffix(wire.Encode(&usual().Grant), grant) {
+		t.Errorf("ledgers keep stubs for good, and this one has changed to %x", sealed)
+	}
+	stub := len(sealed)
+	if t.Logf("a note has %d bytes before its grant, and a stub %d", len(own), stub); !ends || len(own) > 150 || stub > 95 {
 		t.Fail()
 	}
 }

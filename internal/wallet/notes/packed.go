@@ -12,10 +12,10 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-func init() {
-	wire.Stored[packedNote]("wallet note", 2)
-	wire.Stored[packedStub]("wallet stub", 1)
-}
+// A ledger reads some of these fields, by their places: see protocol.Gist.
+const version = protocol.NoteVersion
+
+func init() { wire.Stored[packedNote]("wallet note", version) }
 
 // packed is what a note and a stub share. Whatever a flag implies is left zero, and so takes one byte.
 type packed struct {
@@ -67,22 +67,10 @@ func (p *packedNote) Code(c *wire.Coder) {
 	c.Fields(&p.Attempt, &p.Mode, &p.Deadline, &p.Tidy.Cursor, &p.Tidy.Secret, &p.Refusal, &p.By, &p.Last, &p.Grant)
 }
 
-// A stub leaves out what the terms and the directory have. But a change of the receiver's key
-// cuts its grant short in the directory, and the receipt needs the one that lasted to the deadline. Its signature follows the sealed stub.
-type packedStub struct {
-	Number      int // Of the attempt.
-	Attempt     packed
-	From, Until protocol.Instant
-}
-
-func (p *packedStub) Code(c *wire.Coder) {
-	c.Fields(&p.Number, &p.Attempt, &p.From, &p.Until)
-}
-
 // A Writer encodes notes and stubs, in space that it uses again.
 type Writer struct {
 	note packedNote
-	stub packedStub
+	stub packed
 	buf  []byte
 }
 
@@ -102,15 +90,6 @@ func (w *Writer) Note(n *Note) []byte {
 	return bytes.Clone(w.buf)
 }
 
-// Stub returns the encoding of an attempt's stub, which lasts until the next call.
-func (w *Writer) Stub(attempt int, n *Note) []byte {
-	p := &w.stub
-	p.Attempt.pack(n, true)
-	p.Number, p.From, p.Until = attempt, n.Grant.From, n.Grant.Until
-	w.buf = wire.Append(w.buf[:0], p)
-	return w.buf
-}
-
 // Read decodes a note. The error is wire.ErrTooNew if a later release wrote it.
 func Read(data []byte) (*Note, error) {
 	var p packedNote
@@ -121,16 +100,6 @@ func Read(data []byte) (*Note, error) {
 	n.Failure.Refusal, n.Failure.By = p.Refusal, p.By
 	copy(n.Last[:], p.Last)
 	return n, p.Attempt.unpack(n)
-}
-
-// ReadStub decodes the stub of a payment with some terms. Of the grant it has only the times.
-func ReadStub(data []byte, terms *protocol.Terms) (attempt int, n *Note, err error) {
-	var p packedStub
-	if err := wire.Decode(data, &p); err != nil {
-		return 0, nil, err
-	}
-	n = &Note{Mode: terms.Mode, Deadline: terms.Deadline, Grant: protocol.Grant{From: p.From, Until: p.Until}}
-	return p.Number, n, p.Attempt.unpack(n)
 }
 
 func appendTrimmed(to, hash []byte) []byte { return append(to, bytes.TrimRight(hash, "\x00")...) }

@@ -42,7 +42,8 @@ func TestPledgesTakeNoRoomInAStubAndLeaveANoteReadable(t *testing.T) {
 		n := usual()
 		n.Order.SetOptions(Options{Quote: Bare(pledged.ID())})
 		n.Deal = &Deal{Pledged: pledged.ID()}
-		_, fromStub, err := ReadStub(w.Stub(0, n), &protocol.Terms{Deadline: deadline})
+		sealed, grant := w.Stub(0, n)
+		_, fromStub, err := ReadStub(sealed, grant, &protocol.Terms{Deadline: deadline})
 		if err != nil || fromStub.Order != n.Order || fromStub.Order.Options().Quote != bare.ID() || fromStub.Deal.Pledged != "" {
 			t.Errorf("the stub is read as %+v (%v)", fromStub, err)
 		}

@@ -157,6 +157,7 @@ func newPooledApp(t *testing.T) (app, *banks.Memory) {
 }
 
 func TestAPaymentThatOnlyABanksCoreHasKeptIsNotMadeAgain(t *testing.T) {
+	slow.Medium(t)
 	c, core := newPooledApp(t)
 	shop := c.a + "/accounts/2542"
 	grant, bill := c.spender(object{"debitAmount": usd(100)}), c.billAt(shop, usd(100))

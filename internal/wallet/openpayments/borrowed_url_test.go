@@ -84,6 +84,7 @@ func TestAWalletThatListsAnothersURLGetsNoneOfItsPayments(t *testing.T) {
 
 // fetch.go: "A stranger chooses the URL of its keys, and must not be able to aim us at the provider's own network."
 func TestAWalletsListedURLCannotAimUsAtAnyPrivatePath(t *testing.T) {
+	slow.Medium(t)
 	var asked atomic.Pointer[string]
 	private := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { asked.Store(&r.URL.Path) }))
 	defer private.Close()

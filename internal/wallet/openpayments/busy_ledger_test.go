@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -52,6 +53,7 @@ func (c app) grow() {
 }
 
 func TestABillIsPaidWhileEachReadFallsAPageBehind(t *testing.T) {
+	slow.Medium(t)
 	c, reader := newApp(t), new(overtaken)
 	c.Restart("B/wallet", func(w *pocket.Node) {
 		w.Wrap = func(core node.Core) node.Core { reader.Core = core; return reader }

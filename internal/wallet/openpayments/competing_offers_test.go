@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -92,6 +93,7 @@ func (c app) acceptAcrossADisk(other func(app) *memdisk.Disk) {
 
 // After a plain restart nothing was signed for, though the wallet cannot know that.
 func TestOffersFromBeforeARestartStillFillTheirBill(t *testing.T) {
+	slow.Medium(t)
 	t.Run("by hand", func(t *testing.T) {
 		c := newApp(t)
 		keys, ids := c.unanswered(c.bill(yen(100)), 70, 60, 30)

@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/api"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // run starts a wallet beside those of the network, and returns how to stop it. It may be deposed.
@@ -30,6 +31,7 @@ func (c app) run(settings *config.Node, world node.World) (stop func()) {
 }
 
 func TestAFullDiskDoesNotStopOpenPayments(t *testing.T) {
+	slow.Medium(t)
 	for name, fullAtStart := range map[string]bool{"it fills": false, "it is full at the start": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newApp(t)

@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestBillsAndPaymentsEndWithTheirAccountsHolder(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t)
 	grant, open := c.spender(nil), c.bill(yen(100))
 	c.outcome(grant, c.pay(grant, c.quoteFor(100))).want(200, "failed=false")

@@ -239,6 +239,7 @@ func TestABillThatWasCompletedByHandStaysSoOnAnOldDisk(t *testing.T) {
 }
 
 func TestABillOutlivesTheWalletsDisk(t *testing.T) {
+	slow.Medium(t)
 	for _, empty := range []bool{false, true} {
 		c := newApp(t).as("A:8")
 		disk := c.Backup("B/wallet")
@@ -270,6 +271,7 @@ func TestACompletionIsNotTakenForABillsTerms(t *testing.T) {
 }
 
 func TestBillsLeaveNoEmptyPagesInAnAccountsHistory(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t)
 	c.wantEnd(c.offer(c.bill(nil), 100), client.Paid)
 	token := c.token(c.b, "incoming-payment", "create", "complete")

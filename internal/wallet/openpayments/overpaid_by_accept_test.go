@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // The merchant accepts each offer that its stream shows, as it must for its other payments.
 func TestAMerchantThatAcceptsEveryOfferIsNotPaidTwiceForABill(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t)
 	sender, merchant := c.Wallet("A"), c.Wallet("B")
 	c.Check(merchant.SetAutoAccept(t.Context(), "B:2", false))

@@ -12,6 +12,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const insufficient = "error.code=insufficient_grant"
@@ -83,6 +84,7 @@ func TestLimits(t *testing.T) {
 }
 
 func TestAnOldDiskForgetsNoSpendingAndNoRevocation(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t)
 	grant, other, doomed := c.spender(object{"debitAmount": usd(250)}), c.spender(nil), c.spender(nil)
 	quotes := []answer{c.quoteFor(100), c.quote(c.bill(nil), "receiveAmount", yen(100)), c.quoteFor(100)}
@@ -121,6 +123,7 @@ func TestAQuoteThatAForgottenGrantPaidIsNotPaidAgain(t *testing.T) {
 }
 
 func TestAReplayedRequestPaysOnce(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t)
 	grant := c.spender(nil)
 	old := c.Backup("A/wallet")
@@ -185,6 +188,7 @@ func TestWhatWasConfirmedSurvivesAPowerCut(t *testing.T) {
 }
 
 func TestOffersToAnIncomingPayment(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t).as("B:2") // Its own bills need no answer from it.
 	c.Check(c.Wallet("B").SetAutoAccept(t.Context(), "B:2", false))
 	wallet := c.Wallet("A")

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,8 +15,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
-	"example.com/relay/internal/node"
-	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/accounts/choices"
 	"example.com/relay/internal/wallet/accounts/fees"
 	"example.com/relay/internal/wallet/accounts/holders"
@@ -33,16 +30,13 @@ import (
 
 // plant writes to A's rows, as a thief of its wallet's key could. The provider then changes its token, as the guide says after a theft.
 func (c app) plant(f func(*state.Tx)) {
-	var rows atomic.Pointer[state.Store]
-	c.Restart("A/wallet", func(n *pocket.Node) {
-		n.Wrap = func(core node.Core) node.Core { rows.Store(core.(*wallet.Wallet).Rows()); return core }
-	})
-	c.Check(rows.Load().Do(c.Context(), func(t *state.Tx) error { f(t); return nil }))
+	c.Check(c.rowsOf("A/wallet").Do(c.Context(), func(t *state.Tx) error { f(t); return nil }))
 	c.changeToken("A/wallet")
 }
 
 // No index lists these grants, so the account's holder cannot see them. The second claims to need no consent.
 func TestNoGrantThatAThiefPlantedSpendsAfterTheRemedy(t *testing.T) {
+	slow.Medium(t)
 	for _, account := range []string{"1", ""} {
 		c := newApp(t)
 		g := &auth.Grant{
@@ -149,6 +143,7 @@ func TestAutomaticAcceptanceThatAThiefTurnedOnEndsWithTheRemedy(t *testing.T) {
 }
 
 func TestAPooledAccountsBillCanBeConfirmedAfterATheft(t *testing.T) {
+	slow.Medium(t)
 	c, _ := newPooledApp(t)
 	bill := c.billAt(c.a+"/accounts/2542", usd(100))
 	c.rob(func(*state.Tx) {})
@@ -174,6 +169,7 @@ func TestAReloadThatRevokesAStolenKeySuspendsItsGrants(t *testing.T) {
 }
 
 func TestNoRowStopsOpenPayments(t *testing.T) {
+	slow.Medium(t)
 	late := `{"Kind":"incoming-payment","ID":"1.x","Expires":"9999-12-31T23:00:00Z"}`
 	for _, value := range []string{"not JSON", "null", `{"Behind":true}`, late, `{"Kind":"outgoing-payment","ID":"1.x","Metadata":null}`} {
 		c := newApp(t)
@@ -190,6 +186,7 @@ func TestNoRowStopsOpenPayments(t *testing.T) {
 }
 
 func TestAPaymentThatAThiefWroteIsCheckedAgainstTheLedger(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t)
 	grant := c.spender(nil)
 	made := c.outcome(grant, c.pay(grant, c.quoteFor(100))).want(200, "failed=false").at("id")
@@ -231,6 +228,7 @@ func TestAFeeThatAThiefSetEndsWithTheRemedy(t *testing.T) {
 }
 
 func TestANameThatAThiefSetEndsWithTheRemedy(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t)
 	const name = "Grace Otieno"
 	wantCheck := func(when, account, want string, listed bool) {
@@ -270,6 +268,7 @@ func TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy(t *testing.T) {
 
 // The backup has the payment as pending. It fails in the lost time, and its application is told so.
 func TestARestoreDoesNotSendAPaymentAgainThatHadFailed(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t).as("A:8") // B serves no keys while it is down.
 	grant := c.spender(nil)
 	c.Check(c.Wallet("B").SetAutoAccept(t.Context(), "B:2", false))

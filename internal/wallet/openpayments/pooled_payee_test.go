@@ -2,9 +2,12 @@ package openpayments_test
 
 import (
 	"testing"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 func TestALostPaymentToAPooledAccountCountsAgainstItsGrant(t *testing.T) {
+	slow.Medium(t)
 	c, core := newPooledApp(t)
 	c.payer = "1"
 	quote := func() answer {

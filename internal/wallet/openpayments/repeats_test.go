@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/testkit/slow"
 )
 
 const possibleRepeat = "error.code=possible_repeat"
@@ -47,6 +48,7 @@ func TestTheSameBytesNameTheirPaymentThoughTheirTokenHasEnded(t *testing.T) {
 }
 
 func TestARepeatThatIsSignedAnewPaysOnce(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t)
 	grant, bill := c.spender(nil), c.bill(nil)
 	first, _ := c.payBill(grant, bill, 90)
@@ -67,6 +69,7 @@ func TestARepeatThatIsSignedAnewPaysOnce(t *testing.T) {
 }
 
 func TestALikePaymentIsMadeOnceItsMakerKnowsOfTheFirst(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t)
 	grant, bill := c.spender(nil), c.bill(nil)
 	list := func(c app, grant answer) {
@@ -89,6 +92,7 @@ func TestALikePaymentIsMadeOnceItsMakerKnowsOfTheFirst(t *testing.T) {
 }
 
 func TestARepeatOfAPaymentThatOnlyABanksCoreHasKeptIsNotDebited(t *testing.T) {
+	slow.Medium(t)
 	c, core := newPooledApp(t)
 	grant, bill, earlier := c.spender(nil), c.billAt(c.a+"/accounts/2", nil), c.billAt(c.a+"/accounts/2", nil)
 	kept, _ := c.payBill(grant, earlier, 60)
@@ -109,6 +113,7 @@ func TestARepeatOfAPaymentThatOnlyABanksCoreHasKeptIsNotDebited(t *testing.T) {
 }
 
 func TestARepeatThatIsSignedAnewAfterARestorePaysOnce(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t)
 	bill, backup := c.bill(nil), c.Backup("A/0")
 	first, replay := c.payBill(c.spender(nil), bill, 30)
@@ -123,6 +128,7 @@ func TestARepeatThatIsSignedAnewAfterARestorePaysOnce(t *testing.T) {
 }
 
 func TestEachOfTwoLikePaymentsThatARestorePutBackMustBeRead(t *testing.T) {
+	slow.Medium(t)
 	for known := range 2 { // Whichever is put back last.
 		t.Run(strconv.Itoa(known), func(t *testing.T) {
 			c := newApp(t)

@@ -2,13 +2,14 @@ package openpayments_test
 
 import (
 	"path"
+	"slices"
 	"strings"
 	"testing"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // restore puts a ledger's backup in place, in a new era, and lets change do what it likes with the stopped wallet.
@@ -76,6 +77,7 @@ func TestARevocationOutlivesARestoreBeforeAnEmptyDiskHasReadIt(t *testing.T) {
 }
 
 func TestAHolderConfirmsItsOwnGrantsAndKeysAfterARestore(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t)
 	own, other := c.as("A:1"), c.as("A:8")
 	grant, unwanted := c.spender(object{"debitAmount": usd(250)}), c.spender(nil)
@@ -123,14 +125,69 @@ func TestAHolderConfirmsItsOwnGrantsAndKeysAfterARestore(t *testing.T) {
 }
 
 func TestATokenThatWasRotatedInTheLostTimeStaysEnded(t *testing.T) {
-	bugs.Open(t, 2418, bugs.Always)
+	slow.Medium(t)
+	c := newApp(t)
+	first := c.spender(nil)
+	backup := c.Backup("A/0")
+	second := c.manage("POST", first).want(200)
+	c.spent(second).want(200)
+	c.restore("A", backup, nil)
+	c.confirmAll("A")
+	c.spent(first).want(401)
+	c.manage("POST", first).want(404)
+	c.spent(second).want(200)
+}
+
+// Until the new token is used, the old one can be exchanged for it again.
+func TestARestoreKeepsWhetherARotationCanBeRepeated(t *testing.T) {
+	c := newApp(t)
+	used, unused := c.spender(nil), c.spender(nil)
+	next := c.manage("POST", used).want(200)
+	backup := c.Backup("A/0")
+	c.spent(next).want(200)
+	unheard := c.manage("POST", unused).want(200)
+	c.restore("A", backup, nil)
+	c.confirmAll("A")
+	c.manage("POST", used).want(404)
+	c.spent(unused).want(401)
+	c.manage("POST", unused).want(200, "access_token.value="+unheard.at("access_token.value"))
+}
+
+// This is what is left of bug 2418. No copy of the rotation survives, so the grant waits, and its holder can end it.
+func TestATokenWhoseRotationIsLostEverywhereWaitsForItsHolder(t *testing.T) {
 	c := newApp(t)
 	first := c.spender(nil)
 	backup := c.Backup("A/0")
 	c.spent(c.manage("POST", first).want(200)).want(200)
-	c.restore("A", backup, nil)
+	c.restore("A", backup, func(*pocket.Node) { c.Wipe("A/wallet") })
+	c.spent(first).want(401)
+	c.manage("POST", first).want(404)
+	if listed := c.suspended("A"); !slices.Contains(listed, "grant/"+grantID(first)) {
+		t.Errorf("it lists %q", listed)
+	}
+	c.revoke(first)
 	c.confirmAll("A")
 	c.spent(first).want(401)
+}
+
+func TestAWalletThatRunsThroughARestoreKeepsRotatedTokensEnded(t *testing.T) {
+	c := newApp(t)
+	first := c.spender(nil)
+	backup := c.Backup("A/0")
+	second := c.manage("POST", first).want(200)
+	third := c.manage("POST", second).want(200)
+	c.spent(third).want(200)
+	c.Restart("A/0", func(*pocket.Node) { c.Restore("A/0", backup) })
+	c.Eventually("the grant to be suspended", func() bool {
+		list, _ := c.Wallet("A").Suspended(t.Context(), "A:1")
+		return len(list) > 0
+	})
+	c.confirmAll("A")
+	for _, ended := range []answer{first, second} {
+		c.spent(ended).want(401)
+		c.manage("POST", ended).want(404)
+	}
+	c.spent(c.manage("POST", third).want(200)).want(200)
 }
 
 func TestATokenFromTheLostTimeEndsEarlierOnesWhileItsGrantIsSuspended(t *testing.T) {
@@ -139,7 +196,7 @@ func TestATokenFromTheLostTimeEndsEarlierOnesWhileItsGrantIsSuspended(t *testing
 	backup := c.Backup("A/0")
 	second := c.manage("POST", first).want(200)
 	third := c.manage("POST", second).want(200)
-	c.restore("A", backup, nil)
+	c.restore("A", backup, func(*pocket.Node) { c.Wipe("A/wallet") })
 	c.spent(third).want(401)
 	c.confirmAll("A")
 	for _, ended := range []answer{first, second} {
@@ -156,7 +213,7 @@ func TestATokenFromTheLostTimeCanBeRotatedOnceItsGrantIsConfirmed(t *testing.T) 
 	backup := c.Backup("A/0")
 	second := c.manage("POST", first).want(200)
 	third, others := c.manage("POST", second).want(200), c.manage("POST", other).want(200)
-	c.restore("A", backup, nil)
+	c.restore("A", backup, func(*pocket.Node) { c.Wipe("A/wallet") })
 	c.manage("POST", third).want(404)
 	c.manage("DELETE", others).want(204)
 	c.confirmAll("A")
@@ -195,6 +252,7 @@ func TestABillStaysClosedThoughARestoreUndidItsPay(t *testing.T) {
 }
 
 func TestABillIsCountedAfterTheLedgerIsRestored(t *testing.T) {
+	slow.Medium(t)
 	c := newApp(t).as("A:8")
 	grant := c.spender(nil)
 	sell := func(bill string) {

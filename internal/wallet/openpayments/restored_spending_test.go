@@ -62,6 +62,7 @@ func TestAKeyFromAfterARestoreOutlivesADiskFromBeforeIt(t *testing.T) {
 
 // The core has a payment of each grant's that the ledger has lost.
 func TestAGrantShowsNoSpentAmountThatARestoreHasMadeUnknown(t *testing.T) {
+	slow.Medium(t)
 	c, core := newPooledApp(t)
 	pay := func(grant answer) answer {
 		return c.pay(grant, c.quote(c.billAt(c.a+"/accounts/2542", usd(100)), "receiveAmount", nil))

@@ -71,6 +71,7 @@ func (u *uncounting) Step(now protocol.Instant, from string, input any) {
 }
 
 func TestAPaymentThatALostWalletAcceptedIsCounted(t *testing.T) {
+	slow.Medium(t)
 	for name, noKeys := range map[string]bool{"lost": false, "lost for good": true} {
 		t.Run(name, func(t *testing.T) {
 			c, dropped, mended := newApp(t), new(atomic.Bool), new(atomic.Bool)

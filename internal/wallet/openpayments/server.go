@@ -1,7 +1,7 @@
 // Package openpayments puts Open Payments 1.3 in front of a wallet, under /op/. It only joins its parts:
 // auth is the authorization server, resources the resource server, and site has the wallet addresses.
 //
-// It keeps nothing on the wallet's disk. All that it confirms is first committed to the wallet's rows, which records lays out.
+// All that it confirms is first committed to the wallet's rows, which records lays out. Only a restore needs what auth keeps on the wallet's disk.
 package openpayments
 
 import (
@@ -63,16 +63,17 @@ type Server struct {
 	auth      *auth.Server
 	resources *resources.Server
 	life      atomic.Pointer[context.Context] // Of the rows, once the parts have begun on them.
+	before    []state.View                    // The rows of the last life in which they did, or those that it read as a standby, until they have begun again.
 }
 
 // New returns a server that serves while it runs.
-func New(c *config.Node, now func() protocol.Instant, w Wallet, rows *state.Store, tokens Tokens) (*Server, error) {
-	at, err := site.New(c, func() time.Time { return now().Time() }, w)
+func New(c *config.Node, world node.World, w Wallet, rows *state.Store, tokens Tokens) (*Server, error) {
+	at, err := site.New(c, func() time.Time { return world.Now().Time() }, w)
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{rows: rows, room: records.NewRoom(), site: at}
-	s.auth = auth.New(s.site, rows, s.room, tokens)
+	s := &Server{rows: rows, room: records.NewRoom(), site: at, before: rows.Followed()}
+	s.auth = auth.New(s.site, rows, s.room, tokens, auth.OpenRotations(world.Disk, c.Resolve(c.Data)))
 	s.resources = resources.New(s.site, s.auth, rows, s.room, w, tokens.Secret)
 	s.resources.Elsewhere = w
 	return s, nil
@@ -103,6 +104,9 @@ func (s *Server) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if life, err := s.rows.Life(ctx); err == nil {
 			s.live(life)
+			if last := state.Last(life); last != nil && s.before == nil {
+				s.before = []state.View{*last}
+			}
 		} else {
 			node.Sleep(ctx, awaitPause)
 		}
@@ -112,11 +116,13 @@ func (s *Server) Run(ctx context.Context) {
 func (s *Server) live(ctx context.Context) {
 	s.site.Forget()
 	s.room.Recount(s.rows.Peek())
-	for _, begin := range []func(context.Context) error{s.auth.Begin, s.resources.Begin} {
+	keepTokens := func(ctx context.Context) error { return s.auth.KeepTokens(ctx, s.before) }
+	for _, begin := range []func(context.Context) error{keepTokens, s.auth.Begin, s.resources.Begin} {
 		if !resources.Insist(ctx, func() error { return begin(ctx) }) {
 			return
 		}
 	}
+	s.before = nil
 	s.life.Store(&ctx)
 	var work sync.WaitGroup
 	work.Go(func() { s.resources.Work(ctx) })

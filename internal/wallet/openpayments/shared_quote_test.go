@@ -10,6 +10,7 @@ import (
 
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/pocket"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -46,6 +47,7 @@ func (l *slowPen) Ready(now protocol.Instant) node.Effects {
 }
 
 func TestAGrantThatIsRefusedAQuoteSpendsNothing(t *testing.T) {
+	slow.Medium(t)
 	for name, givesUp := range map[string]bool{"at once": false, "after the first has given up": true} {
 		t.Run(name, func(t *testing.T) {
 			c, ledger := newApp(t), new(slowPen)

@@ -138,6 +138,20 @@ type Failure struct {
 // Explain puts it in a customer's words.
 func (f Failure) Explain() *client.Error { return customer.Explain(f.Refusal, f.By) }
 
+// Passing reports whether the same question may get another answer in a moment.
+func Passing(r protocol.Refusal) bool {
+	return r == protocol.Unavailable || r == protocol.LedgerSlow || r == protocol.NoCharter || r == protocol.Busy || r == customer.ClocksDiffer
+}
+
+// Final is Explain for a payment that has ended. Its key is used up, so nothing may suggest that a repeat would help.
+func (f Failure) Final() *client.Error {
+	e := f.Explain()
+	if Passing(f.Refusal) || f.Refusal == protocol.DiskFull || f.Refusal == protocol.OverLimit || f.Refusal == protocol.NoLiquidity || f.Refusal == customer.Halted {
+		e.Message += "; this payment has ended, and another try needs a new key"
+	}
+	return e
+}
+
 // Again is Explain for an order that was not taken, and whose key is still free.
 func (f Failure) Again() *client.Error {
 	e := f.Explain()

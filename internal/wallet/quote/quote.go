@@ -240,7 +240,7 @@ func (d *Desk) price(in client.Order, misfits []Misfit) (*notes.Note, *market.Pl
 
 // soundest returns the best plan that a filter allows among those with only dependable connectors, or else among those whose limits we know, or else the one given.
 func (d *Desk) soundest(plan *market.Plan, n *notes.Note, mode protocol.Mode, usable market.Filter) *market.Plan {
-	undependable := func(e *market.Edge) bool { return !d.market.Dependable(e, n.Order.Sender) }
+	undependable := func(e *market.Edge) bool { return !d.market.Dependable(e, n.Order.Sender, mode) }
 	for _, unsound := range []func(*market.Edge) bool{undependable, market.Unknowable} {
 		if !slices.ContainsFunc(plan.Edges, unsound) {
 			break

@@ -184,6 +184,7 @@ func (m *muddle) play(move string) {
 }
 
 func TestAnOfferKeepsItsPromisesInAnyOrderOfEvents(t *testing.T) {
+	slow.Medium(t)
 	moves := append(slices.Repeat([]string{"round", "round", "commit", "honest", "cheap", "escrow", "seen all"}, 2),
 		"accept", "decline", "rescue", "withdraw", "settle", "crash", "wait")
 	seeds := uint64(200)

@@ -78,9 +78,9 @@ func (r *Receiver) receivedIn(e *protocol.Escrow, rec *record) customer.Received
 	received := customer.Received{Payment: *r.viewBy(e, rec), Escrow: e.ID, HadParties: e.Terms.Parties != protocol.Hash{}}
 	received.Inherited, received.PutBack = holders.Earlier(r.rows.Peek(), e.Payee, e.Cursor), holders.PutBack(r.home.Eras(), e)
 	if l := r.reopen(e, rec); l != nil {
-		received.Original = &protocol.Original{Terms: e.Terms, Details: l.Details}
+		received.Original, received.Ledgers = &protocol.Original{Terms: e.Terms, Details: l.Details}, l.Ledgers
 		if l.Annex != nil && l.Annex.Parties.Digest() == e.Terms.Parties {
-			received.Parties = l.Annex.Parties
+			received.Parties, received.Sent = l.Annex.Parties, l.Annex.Sent
 		}
 	}
 	return received

@@ -1,52 +1,20 @@
 // Package search finds payments in an account's history, for the people who answer customers' questions.
 //
-// A ledger finds an escrow only by its slot, and an index of anything else would add work to every payment. So the
-// wallet reads an account's history when somebody first searches it, from the present back and only as far as that
-// search needs, and remembers a few numbers for each payment. It is a cache: nothing is saved, and a new era drops it.
+// It keeps nothing, since an index would add work to every payment or be lost at each takeover. The ledger skips to a date,
+// and sifts what it can see: IDs, amounts, accounts, the receivers of orders and the origins of last hops.
+// What is left is checked here, as the wallet reads it.
 package search
 
 import (
-	"cmp"
 	"context"
-	"hash/maphash"
-	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
-
-const (
-	// maxEntries takes about 120 MB. What lies beyond is read from the ledger at each search.
-	maxEntries  = 1 << 21
-	maxAccounts = 1 << 10
-	// maxBehind is how many pages an index may have to catch up on, beyond its own length, before it is quicker to begin again.
-	maxBehind = 16
-	perPage   = 200
-)
-
-// An Entry is what is remembered of one end of an ended payment. Texts are digests, so a match must be checked against the payment.
-type Entry struct {
-	Cursor      uint64
-	At          protocol.Instant
-	Size        int64 // As in client.Filter.
-	Change      int64 // To the account's balance.
-	ID, Returns uint64
-	with, on    uint32 // The counterparty, and its ledger.
-}
-
-var seed = maphash.MakeSeed()
-
-// Digest is zero only for no text.
-func Digest(text string) uint64 {
-	if text == "" {
-		return 0
-	}
-	return maphash.String(seed, text) | 1
-}
 
 // Counterparty is the address at a payment's other end.
 func Counterparty(p *client.Payment) string {
@@ -81,209 +49,74 @@ func Change(p *client.Payment) int64 {
 	return -Size(p)
 }
 
-func entryOf(e *client.Event) Entry {
-	p := &e.Payment
-	with := Counterparty(p)
-	return Entry{
-		Cursor: e.Cursor, At: protocol.Instant(p.Updated.UnixMicro()), Size: Size(p), Change: Change(p),
-		ID: Digest(p.ID), Returns: Digest(p.Returns), with: uint32(Digest(with)), on: uint32(Digest(LedgerOf(with))),
-	}
-}
-
-// A Filter is a client's, ready to be tried on many entries.
-type Filter struct {
+// A Query is for the payments that a filter picks, and that have an ID unless that is zero. Its parts have been checked.
+type Query struct {
 	client.Filter
-	from, until protocol.Instant
-	party       uint32
-	wholeLedger bool
-}
-
-// NewFilter takes one whose parts have been checked.
-func NewFilter(f client.Filter) *Filter {
-	made := &Filter{Filter: f, until: protocol.Never, party: uint32(Digest(f.Counterparty)), wholeLedger: !strings.Contains(f.Counterparty, ":")}
-	if made.from = protocol.Instant(f.From.UnixMicro()); !f.Until.IsZero() {
-		made.until = protocol.Instant(f.Until.UnixMicro())
-	}
-	return made
-}
-
-// MayPick is true of every entry whose payment the filter picks, and of very few others.
-func (f *Filter) MayPick(e *Entry) bool {
-	return f.from <= e.At && e.At < f.until && f.Least <= e.Size && (f.Most == 0 || e.Size <= f.Most) &&
-		(f.party == 0 || f.wholeLedger && e.on == f.party || !f.wholeLedger && e.with == f.party)
+	ID protocol.PaymentID
 }
 
 // Picks is exact.
-func (f *Filter) Picks(e *client.Event) bool {
-	with := Counterparty(&e.Payment)
-	return f.MayPick(new(entryOf(e))) && (f.Counterparty == "" || f.Counterparty == with || f.Counterparty == LedgerOf(with))
+func (q *Query) Picks(p *client.Payment) bool {
+	with, size := Counterparty(p), Size(p)
+	return !p.Updated.Before(q.From) && (q.Until.IsZero() || p.Updated.Before(q.Until)) && q.Least <= size && (q.Most == 0 || size <= q.Most) &&
+		(q.Counterparty == "" || q.Counterparty == with || q.Counterparty == LedgerOf(with)) && (q.ID == protocol.PaymentID{} || q.ID.String() == p.ID)
 }
 
-// A Reader reads a page of one account's history beyond a cursor.
-type Reader func(ctx context.Context, from uint64, backward bool) (wallet.Page, error)
+// firstSifted, the size of the first page through a sieve, is a little more than an answer has, since each record that is found may take a read of the disk.
+const firstSifted = 64
 
-// Indexes has those of the accounts that were searched last. The zero value is ready, and is safe for concurrent use.
-type Indexes struct {
-	mu    sync.Mutex
-	all   map[string]*index
-	clock uint64
-}
-
-// An index has every entry between two cursors. Its slices are only ever added to, so a walk reads them without its turn.
-type index struct {
-	turn chan struct{} // Held to read a page into it.
-	used uint64
-	size atomic.Int64
-	span
-}
-
-type span struct {
-	era          protocol.EraID
-	newer, older []Entry // Each goes outwards from where the index began.
-	top, bottom  uint64  // Those to go on from. The bottom is zero until a page has been read.
-	whole        bool    // Nothing is older.
-}
-
-// of returns an account's index, and drops those that were used longest ago if there is no room.
-func (x *Indexes) of(account string) *index {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.all == nil {
-		x.all = map[string]*index{}
+// request asks our ledger, home, for all that the query may pick, the newest first.
+func (q *Query) request(home string) protocol.History {
+	h := protocol.History{Backward: true, Limit: customer.PageSize}
+	if !q.Until.IsZero() {
+		h.Until = protocol.Instant(max(q.Until.Add(time.Microsecond-1).UnixMicro(), 1))
 	}
-	if x.all[account] == nil {
-		x.all[account] = &index{turn: make(chan struct{}, 1)}
+	sieve := protocol.Sieve{ID: protocol.Hash(q.ID), Least: protocol.Amount(q.Least), Most: protocol.Amount(q.Most)}
+	switch ledger, account, _ := strings.Cut(q.Counterparty, ":"); {
+	case ledger != home:
+		sieve.Party = protocol.Address{Ledger: ledger, Account: account}
+	case account != "": // Any record may be shown as a transfer, and so as with somebody on our ledger.
+		sieve.Party, sieve.With = protocol.Address{Ledger: ledger, Account: account}, account
 	}
-	x.clock++
-	x.all[account].used = x.clock
-	for {
-		oldest, size := account, int64(0)
-		for name, i := range x.all {
-			if size += i.size.Load(); i.used < x.all[oldest].used {
-				oldest = name
-			}
-		}
-		if oldest == account || size <= maxEntries && len(x.all) <= maxAccounts {
-			return x.all[account]
-		}
-		delete(x.all, oldest)
+	if sieve != (protocol.Sieve{}) { // A sieve holds back the wallet's records, which it then has to ask for one by one.
+		h.Only, h.Limit = &sieve, firstSifted
 	}
+	return h
 }
+
+// A Reader reads a page of one account's history.
+type Reader func(context.Context, protocol.History) (wallet.Page, error)
 
 // ErrNewEra ends a walk during which the ledger was restored.
 var ErrNewEra = wallet.Refuse(protocol.Unavailable, "the ledger was restored during the search: ask again")
 
-// Walk shows visit the entries of an account that lie between two cursors, the newest first, for as long as it returns true.
-func (x *Indexes) Walk(ctx context.Context, account string, read Reader, after, before uint64, visit func(*Entry) bool) error {
-	i := x.of(account)
-	defer x.of(account) // It may have grown.
-	s, err := i.change(ctx, func(s *span) error { return s.catchUp(ctx, read) })
-	if err != nil {
-		return err
-	}
-	show := func(e *Entry) bool { return e.Cursor > after && (e.Cursor >= before || visit(e)) }
-	for n := len(s.newer) - 1; n >= 0; n-- {
-		if !show(&s.newer[n]) {
-			return nil
+// Walk shows visit what the query picks between two cursors, the newest first, for as long as it returns true.
+// Each call has all that it picks at one cursor, which may be both ends of a payment.
+func (q *Query) Walk(ctx context.Context, home string, read Reader, after, before uint64, visit func([]client.Event) bool) error {
+	var era protocol.EraID
+	h := q.request(home)
+	for h.From = before; h.From > after+1; {
+		page, err := read(ctx, h)
+		switch {
+		case err != nil:
+			return err
+		case h.From != before && page.Era != era:
+			return ErrNewEra
 		}
-	}
-	for era, entries := s.era, s.older; ; {
-		for n := range entries {
-			if !show(&entries[n]) {
+		for rest := page.Events; len(rest) > 0 && rest[0].Cursor > after; {
+			var picked []client.Event
+			for cursor := rest[0].Cursor; len(rest) > 0 && rest[0].Cursor == cursor; rest = rest[1:] {
+				if q.Picks(&rest[0].Payment) {
+					picked = append(picked, rest[0])
+				}
+			}
+			if len(picked) > 0 && !visit(picked) {
 				return nil
 			}
 		}
-		if s.whole || s.bottom <= after+1 {
-			return nil
-		}
-		if s, entries, err = i.further(ctx, read, s); err == nil && s.era != era {
-			err = ErrNewEra
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// change returns what the index is afterwards.
-func (i *index) change(ctx context.Context, f func(*span) error) (span, error) {
-	select {
-	case i.turn <- struct{}{}:
-		defer func() { <-i.turn }()
-		err := f(&i.span)
-		i.size.Store(int64(len(i.newer) + len(i.older)))
-		return i.span, err
-	case <-ctx.Done():
-		return span{}, ctx.Err()
-	}
-}
-
-// further returns the entries that come next for a walk, and where it then is. Another walk may have read them already.
-func (i *index) further(ctx context.Context, read Reader, at span) (next span, entries []Entry, err error) {
-	kept := false
-	next, err = i.change(ctx, func(s *span) error {
-		if kept = s.era == at.era && s.bottom != 0 && s.bottom <= at.bottom && at.bottom <= s.top; !kept || s.bottom < at.bottom || s.whole {
-			return nil
-		}
-		if kept = len(s.newer)+len(s.older) < maxEntries; !kept {
-			return nil
-		}
-		return s.readOlder(ctx, read)
-	})
-	if err != nil {
-		return next, nil, err
-	}
-	if !kept {
-		next = span{era: at.era, bottom: at.bottom}
-		err = next.readOlder(ctx, read)
-		return next, next.older, err
-	}
-	first, _ := slices.BinarySearchFunc(next.older, at.bottom-1, func(e Entry, cursor uint64) int { return cmp.Compare(cursor, e.Cursor) })
-	return next, next.older[first:], nil
-}
-
-func (s *span) readOlder(ctx context.Context, read Reader) error {
-	page, err := read(ctx, s.bottom, true)
-	switch {
-	case err != nil:
-		return err
-	case s.bottom == protocol.Present && len(page.Escrows) > 0:
-		s.era, s.top = page.Era, page.Escrows[0].Cursor
-	case s.bottom == protocol.Present && page.More:
-		s.era, s.top = page.Era, page.Next
-	case s.bottom == protocol.Present:
-		s.era = page.Era
-	case page.Era != s.era:
-		return ErrNewEra
-	}
-	s.older, s.bottom, s.whole = appendEntries(s.older, page), page.Next, !page.More
-	return nil
-}
-
-func appendEntries(to []Entry, page wallet.Page) []Entry {
-	for n := range page.Events {
-		to = append(to, entryOf(&page.Events[n]))
-	}
-	return to
-}
-
-// catchUp brings it up to the present.
-func (s *span) catchUp(ctx context.Context, read Reader) error {
-	for pages := maxBehind + (len(s.newer)+len(s.older))/perPage; s.top != 0 && pages > 0 && len(s.newer) < maxEntries/2; pages-- {
-		page, err := read(ctx, s.top, false)
-		if why := wallet.RefusalOf(err); err == nil && page.Era != s.era || why == protocol.Archived || why == protocol.TooOld {
+		if h.From, h.Limit, era = page.Next, min(2*h.Limit, customer.PageSize), page.Era; !page.More {
 			break
-		} else if err != nil {
-			return err
-		}
-		if s.newer, s.top = appendEntries(s.newer, page), max(s.top, page.Next); !page.More {
-			return nil
 		}
 	}
-	fresh := span{bottom: protocol.Present}
-	err := fresh.readOlder(ctx, read)
-	if err == nil {
-		*s = fresh
-	}
-	return err
+	return nil
 }

@@ -2,10 +2,7 @@ package search
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"example.com/relay/client"
@@ -13,72 +10,29 @@ import (
 	"example.com/relay/protocol"
 )
 
-// A history has a payment at every third cursor, and pages of seven.
-type history struct {
-	payments, reads atomic.Uint64
-	era             protocol.EraID
-}
-
-func (h *history) read(_ context.Context, from uint64, backward bool) (wallet.Page, error) {
-	h.reads.Add(1)
-	page, cursors := wallet.Page{Next: from, Era: h.era}, []uint64(nil)
-	for n := range h.payments.Load() {
-		if cursor := 3 * (n + 1); backward && cursor < from || !backward && cursor > from {
-			cursors = append(cursors, cursor)
+// history has both ends of a payment at each cursor up to 100, in pages of seven. It is restored once it has been read below a cursor.
+func history(restoredAt uint64) Reader {
+	return func(_ context.Context, h protocol.History) (page wallet.Page, _ error) {
+		for page.Next = min(h.From, 101); page.Next > 1 && len(page.Events) < 14; {
+			page.Next--
+			p := client.Payment{Sender: "A:1", Receiver: "A:2", Amount: int64(page.Next % 10)}
+			page.Events = append(page.Events, client.Event{Cursor: page.Next, Payment: p}, client.Event{Cursor: page.Next, Payment: p})
 		}
-	}
-	if backward {
-		slices.Reverse(cursors)
-	}
-	for _, cursor := range cursors[:min(len(cursors), 7)] {
-		page.Events = append(page.Events, client.Event{Cursor: cursor, Payment: client.Payment{ID: fmt.Sprint(h.era, cursor)}})
-		page.Escrows, page.Next = append(page.Escrows, protocol.Escrow{Cursor: cursor}), cursor
-	}
-	page.More = len(cursors) > 7
-	return page, nil
-}
-
-// walk expects each payment between two cursors once, the newest first.
-func (h *history) walk(t *testing.T, x *Indexes, after, before uint64) {
-	want := min(3*h.payments.Load(), (before-1)/3*3)
-	err := x.Walk(t.Context(), "A:1", h.read, after, before, func(e *Entry) bool {
-		if e.Cursor != want || e.ID != Digest(fmt.Sprint(h.era, want)) {
-			t.Errorf("it shows %+v in place of the cursor %d", e, want)
+		if page.More = page.Next > 1; h.From < restoredAt {
+			page.Era[0]++
 		}
-		want -= 3
-		return !t.Failed()
-	})
-	if err != nil || want > after {
-		t.Errorf("it ends before the cursor %d, with %v", want, err)
+		return page, nil
 	}
 }
 
-func TestAWalkShowsEachPaymentOnceAndReadsItOnce(t *testing.T) {
-	h, x := new(history), new(Indexes)
-	h.walk(t, x, 0, protocol.Present)
-	h.payments.Store(1000)
-	if h.walk(t, x, 2900, protocol.Present); h.reads.Load() > 7 {
-		t.Errorf("it has read %d pages for 34 payments", h.reads.Load())
+func TestAWalkShowsWhatItPicksOnceAndOfOneEra(t *testing.T) {
+	q := Query{Filter: client.Filter{Least: 9}}
+	var shown []uint64
+	visit := func(ends []client.Event) bool { shown = append(shown, ends[0].Cursor); return len(ends) == 2 }
+	if err := q.Walk(t.Context(), "A", history(0), 49, 99, visit); err != nil || !slices.Equal(shown, []uint64{89, 79, 69, 59}) {
+		t.Errorf("it shows %v (%v)", shown, err)
 	}
-	var all sync.WaitGroup
-	for n := range uint64(8) {
-		all.Go(func() { h.walk(t, x, 100*n, 3000-50*n) })
+	if err := q.Walk(t.Context(), "A", history(50), 0, protocol.Present, visit); err != ErrNewEra {
+		t.Errorf("a walk during a restore ends with %v", err)
 	}
-	all.Wait()
-	h.payments.Store(1010)
-	h.reads.Store(0)
-	if h.walk(t, x, 0, protocol.Present); h.reads.Load() != 2 {
-		t.Errorf("it has read %d pages for ten new payments", h.reads.Load())
-	}
-	h.payments.Store(2000) // So many that it begins again.
-	h.walk(t, x, 0, protocol.Present)
-}
-
-func TestANewEraDropsWhatWasKnown(t *testing.T) {
-	h, x := new(history), new(Indexes)
-	h.payments.Store(50)
-	h.walk(t, x, 0, protocol.Present)
-	h.era[0]++
-	h.payments.Store(30)
-	h.walk(t, x, 0, protocol.Present)
 }

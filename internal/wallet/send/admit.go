@@ -1,6 +1,7 @@
 package send
 
 import (
+	"example.com/relay/client"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
@@ -44,6 +45,24 @@ func (s *Sender) letIn() {
 		s.admitted(p)
 	}
 	s.out.WakeAt(s.gate.Wake())
+}
+
+// shed refuses orders that were taken just before an overload was found. Nothing has been written or said of them, so their keys stay free.
+func (s *Sender) shed() {
+	for p := range s.gate.Excess() {
+		if p.began != 0 || p.keeping != unkept || p.unattended || p.saved != nil || len(p.waiters) == 0 || !p.waiters[0].first || p.waiters[0].call == nil {
+			continue
+		}
+		wt := p.waiters[0]
+		e := &wt.call.orders[wt.index]
+		e.payment, p.waiters = nil, p.waiters[1:]
+		if s.appeals.Wait(s.now, "", s.appeals.Burst/2) == 0 { // Some have lately won, and so many at once must not use up the others' chance.
+			s.appeals.Refund(s.now, "", 1)
+		}
+		if s.dropWith(p, s.busy); e.favoured || !s.appeal(e, wt) {
+			wt.tell(client.Payment{}, s.busy)
+		}
+	}
 }
 
 func (s *Sender) admitted(p *payment) {

@@ -57,8 +57,7 @@ func (s *Sender) runCheck(p *payment) {
 		s.confirm(p)
 	case p.check == checked:
 		p.check, p.giveUp = noCheck, 0
-		s.enter(p, queued)
-		s.admit(p)
+		s.rejoin(p)
 	default:
 		s.afterCheck(t, failure{})
 	}
@@ -134,10 +133,8 @@ func (s *Sender) screenLate(p *payment, receiver *market.Peer) bool {
 	if p.screened || p.saved != nil || !receiver.WantsConfirm() {
 		return false
 	}
-	s.release(p, nil)
-	s.giveUpTurn(p)
-	s.enter(p, pausing)
-	s.gate.Park(&p.place)
+	s.standDown(p)
+	s.park(p)
 	p.check = checkReceiver
 	s.runCheck(p)
 	return true

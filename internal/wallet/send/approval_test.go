@@ -33,9 +33,9 @@ func pooled(c *counter) *counter {
 
 func TestAPooledOrderLocksNothingUntilItsCoreAgrees(t *testing.T) {
 	c, o := pooled(newCounter(t)), payroll(1)[0]
-	c.Pay(o, nil)
+	c.PayFor(nil, o, nil)
 	asked := c.approval()
-	if refusal := c.Pay(*asked.Order, nil); refusal != nil {
+	if refusal := c.PayFor(nil, *asked.Order, nil); refusal != nil {
 		t.Errorf("the order that the core is told of is no repeat: %v", refusal)
 	}
 	asked.Decide(protocol.OK)
@@ -48,7 +48,7 @@ func TestAPooledOrderLocksNothingUntilItsCoreAgrees(t *testing.T) {
 func TestAPooledOrderThatItsCoreRefusesEndsInItsSlot(t *testing.T) {
 	c := pooled(newCounter(t))
 	var told client.Payment
-	c.Pay(payroll(1)[0], func(p client.Payment, _ *client.Error) { told = p })
+	c.PayFor(nil, payroll(1)[0], func(p client.Payment, _ *client.Error) { told = p })
 	c.approval().Decide(protocol.InsufficientFunds)
 	if c.Round(""); told.State != "" {
 		t.Fatal("it is answered before its slot is voided, though the key may have been paid")

@@ -73,7 +73,7 @@ const (
 	possible  prospect = iota
 	reliable           // Nothing is held against its connector.
 	quotable           // It may have the money. The rest could use up the payment's rounds before that came to the route of its quote.
-	promising          // It has the money, as far as we know.
+	promising          // It has the money and the time, as far as we know.
 )
 
 // filter allows the edges that have at least some prospect.
@@ -87,14 +87,14 @@ func (s *Sender) filter(p *payment, least prospect) market.Filter {
 			return true
 		}
 		switch _, suspect := p.suspects[c]; {
-		case suspect, s.market.Avoids(e, p.Order.Sender):
+		case suspect, s.market.Avoids(e, p.Order.Sender), s.market.Stalls(e, p.Mode):
 			return false
 		case least == reliable:
 			return true
 		case least == quotable:
 			return market.WithinLimits(e, out) && market.MayHold(s.now, e, out)
 		}
-		return market.WithinLimits(e, out) && market.Promising(s.now, e, p.lane(e.Pair.To), out)
+		return !s.market.Cramped(c) && market.WithinLimits(e, out) && market.Promising(s.now, e, p.lane(e.Pair.To), out)
 	}
 }
 

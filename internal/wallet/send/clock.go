@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/orders"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
@@ -26,8 +27,7 @@ func (s *Sender) byBothClocks(p *payment, why failure, goOn func()) {
 		goOn()
 		return
 	}
-	s.enter(p, pausing)
-	s.gate.Park(&p.place)
+	s.park(p)
 	t, latest := p.ticket(), max(s.now, p.ordered)
 	s.orders.AskTime(func(ledger protocol.Instant) {
 		switch {
@@ -55,9 +55,7 @@ func (s *Sender) misdated(p *payment, ledger protocol.Instant) {
 	}
 	switch left := p.Deadline.Sub(ledger); {
 	case !p.mustEnd():
-		find := p.slot.Find()
-		find.Sure = true
-		s.home.Do(s.now, find, func(r *protocol.Reply) {
+		s.home.Request(slots.Sure(p.slot), func(r *protocol.Reply) {
 			switch {
 			case t.stale():
 			case r.Refusal == protocol.NotFound && !p.mustEnd():
@@ -113,8 +111,7 @@ func (s *Sender) rewind(by time.Duration) {
 		return cmp.Or(cmp.Compare(a.Order.Sender, b.Order.Sender), cmp.Compare(a.Order.Key, b.Order.Key))
 	})
 	for _, p := range misdated {
-		s.release(p, nil)
-		s.giveUpTurn(p)
+		s.standDown(p)
 		s.refuse(p, failure{customer.ClocksDiffer, s.config.Name})
 	}
 }

@@ -3,7 +3,6 @@ package send
 import (
 	"slices"
 
-	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
@@ -111,27 +110,15 @@ func (s *Sender) screenRoute(p *payment, plan *market.Plan) bool {
 	if slices.ContainsFunc(p.screenedRoutes, route.Equal) {
 		return false
 	}
-	s.release(p, nil)
-	s.giveUpTurn(p)
-	s.enter(p, pausing)
-	s.gate.Park(&p.place)
+	s.standDown(p)
+	s.park(p)
 	s.beginWait(p, wait{what: "the screening of another route", why: failure{By: customer.CoreOf(s.home.Ledger.ID)}})
 	s.askCore(p, route, true, func(why failure) {
 		if why.Refusal == protocol.OK {
-			s.enter(p, queued)
-			s.admit(p)
+			s.rejoin(p)
 		} else {
 			s.close(p, why)
 		}
 	})
 	return true
-}
-
-// Transmittal returns an outgoing payment's party data, from the escrow of its attempt.
-func (s *Sender) Transmittal(e *protocol.Escrow) (*protocol.Parties, *client.Error) {
-	n := s.noteOf(e)
-	if n == nil {
-		return nil, customer.NoParties
-	}
-	return s.partiesOf(n)
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/internal/wallet/policy"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
@@ -115,21 +116,22 @@ func TestTheProvidersDataReplacesTheCustomersAndARepeatIsStillOne(t *testing.T) 
 		c, o := pooled(newCounter(t)), payroll(1)[0]
 		c.write(func(t *state.Tx) { policy.SetOriginator(t, "0", verified) })
 		o.Parties = ordered
-		c.Pay(o, nil)
+		c.PayFor(nil, o, nil)
 		asked := c.approval()
-		if refusal := c.Pay(*asked.Order, nil); refusal != nil || asked.Parties != want {
+		if refusal := c.PayFor(nil, *asked.Order, nil); refusal != nil || asked.Parties != want {
 			t.Errorf("for %s the core is shown %s, and a repeat gets %v", ordered, asked.Parties, refusal)
 		}
 		asked.Decide(protocol.OK)
 		c.Round("")
 		_, prepare := c.agree()
-		sent, _ := c.Transmittal(&protocol.Escrow{Prepare: *prepare})
+		sent, _ := c.Slots.PartiesOf(slots.Note(&protocol.Escrow{Prepare: *prepare}))
 		if sent == nil || sent.Data != want || sent.Digest() != prepare.Terms.Parties {
 			t.Errorf("for %s it sends %+v", ordered, sent)
 		}
 		// A stub is all that a restore leaves. No attempt may follow without the data.
 		var w notes.Writer
-		_, n, _ := notes.ReadStub(w.Stub(0, c.noteOf(&protocol.Escrow{Prepare: *prepare})), &prepare.Terms)
+		sealed, grant := w.Stub(0, slots.Note(&protocol.Escrow{Prepare: *prepare}))
+		_, n, _ := notes.ReadStub(sealed, grant, &prepare.Terms)
 		if _, whole := c.scribe.Annex(n); whole {
 			t.Errorf("for %s a stub does not show that the data is lost", ordered)
 		}
@@ -142,7 +144,7 @@ func TestAnOrderWithNoVerifiedSenderIsRefusedIfThatIsRequired(t *testing.T) {
 	var told client.Payment
 	o := payroll(1)[0]
 	o.Parties = `{"originator":{"name":"Self"}}`
-	c.Pay(o, func(p client.Payment, _ *client.Error) { told = p })
+	c.PayFor(nil, o, func(p client.Payment, _ *client.Error) { told = p })
 	c.Round("")
 	if c.refuseAll(0); told.State != client.Refused || told.Failure.Code != "no_originator" {
 		t.Errorf("it ends as %+v", told)
@@ -151,7 +153,7 @@ func TestAnOrderWithNoVerifiedSenderIsRefusedIfThatIsRequired(t *testing.T) {
 
 func TestATimelineHasTheWaitForTheCore(t *testing.T) {
 	c, o := pooled(newCounter(t)), payroll(1)[0]
-	c.Pay(o, nil)
+	c.PayFor(nil, o, nil)
 	asked := c.approval()
 	c.At(2 * time.Second)
 	asked.Decide(protocol.OK)

@@ -11,6 +11,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
@@ -45,8 +46,8 @@ func (b *bazaar) order(sender string, maxCost int64) (payee string, took time.Du
 	b.orders++
 	began, key := b.clock, fmt.Sprint(b.orders)
 	b.Step(b.clock, "", nil)
-	b.Pay(client.Order{Key: key, Sender: sender, Receiver: "B:0", Amount: 10, MaxCost: maxCost, Mode: client.Universal}, nil)
-	p := b.payments[paymentKey{sender[2:], protocol.KeyOf(key)}]
+	b.PayFor(nil, client.Order{Key: key, Sender: sender, Receiver: "B:0", Amount: 10, MaxCost: maxCost, Mode: client.Universal}, nil)
+	p := b.payments[slots.Key{Sender: sender[2:], Digest: protocol.KeyOf(key)}]
 	for asked, round := b.clock, uint64(0); p.stage < preparing; b.clock = b.clock.Add(10 * time.Millisecond) {
 		for _, e := range slices.Clone(b.Ready(b.clock).Send) {
 			switch m := e.Message.(type) {
@@ -186,5 +187,53 @@ func TestAStallerIsTheLastResort(t *testing.T) {
 	b.Market.Peer("honest").Heed(clock, market.Lane{Ledger: "B", Destination: "B"}, &protocol.Answer{}) // It had no room a moment ago.
 	if payee, _ := b.order("A:0", 20); payee != "honest" {
 		t.Errorf("the payment goes by %q", payee)
+	}
+}
+
+func TestAStallerGetsOnePaymentAtATimeUntilItHasCarriedOne(t *testing.T) {
+	b := newBazaar(t)
+	b.answer = func(string, protocol.Hop) (protocol.Refusal, time.Duration) { return protocol.OK, 0 }
+	hops := []protocol.Hop{{Ledger: "A", Payee: "cheap"}, {Ledger: "B"}}
+	for _, sender := range []string{"1", "2"} {
+		b.Market.Blame(b.Market.Peer("cheap"), sender, hops)
+	}
+	goesBy := func(when, want string) {
+		t.Helper()
+		if payee, _ := b.order("A:0", 20); payee != want {
+			t.Fatalf("%s, a payment goes by %q", when, payee)
+		}
+		b.Ready(b.clock)
+	}
+	goesBy("during the penalty", "honest")
+	for range 2 {
+		b.clock = b.clock.Add(5 * time.Second)
+		goesBy("after a wait", "cheap")
+		goesBy("while that one is under way", "honest")
+	}
+	b.Market.Carried(nil, hops, market.Carriage{})
+	goesBy("once it has carried one", "cheap")
+	goesBy("and again", "cheap")
+}
+
+func TestAConnectorOnACrowdedMachineIsPassedOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		ours    node.Crowding
+		after   time.Duration
+		maxCost int64
+		want    string
+	}{
+		"ours is calm":          {50, 0, 20, "honest"},
+		"ours is crowded too":   {node.Crowded, 0, 20, "cheap"},
+		"that was a while ago":  {50, protocol.CrowdedFor, 20, "cheap"},
+		"there is no other way": {50, 0, 10, "cheap"},
+	} {
+		b := newBazaar(t)
+		b.answer = func(string, protocol.Hop) (protocol.Refusal, time.Duration) { return protocol.OK, 0 }
+		b.Market.Machine = c.ours
+		b.Step(b.clock, "cheap", &protocol.Crowded{Percent: 100})
+		b.clock = b.clock.Add(c.after)
+		if payee, _ := b.order("A:0", c.maxCost); payee != c.want {
+			t.Errorf("if %s, the payment goes by %q", name, payee)
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
@@ -37,8 +38,8 @@ func TestAPaymentThatWaitedInLineIsForgottenSoonAfterItEnds(t *testing.T) {
 	c.narrow(2, 0)
 	var ended []weak.Pointer[payment]
 	for _, key := range []string{"let in at once", "waited in line"} {
-		c.Pay(client.Order{Key: key, Sender: "A:0", Receiver: "B:0", Amount: 10, MaxCost: 20, Deadline: clock.Add(customer.MaxDeadline).Time()}, nil)
-		ended = append(ended, weak.Make(c.payments[paymentKey{"0", protocol.KeyOf(key)}]))
+		c.PayFor(nil, client.Order{Key: key, Sender: "A:0", Receiver: "B:0", Amount: 10, MaxCost: 20, Deadline: clock.Add(customer.MaxDeadline).Time()}, nil)
+		ended = append(ended, weak.Make(c.payments[slots.Key{Sender: "0", Digest: protocol.KeyOf(key)}]))
 	}
 	for _, p := range ended {
 		c.void(p.Value())

@@ -1,10 +1,7 @@
 package send
 
 import (
-	"slices"
-
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/send/blame"
 	"example.com/relay/protocol"
 )
@@ -61,17 +58,7 @@ func (s *Sender) askIfDeclined(p *payment) bool {
 // mayBeTurnedAway reports whether a wallet may refuse a payment without asking its receiver: for want of approval, as another holder's, or as a repeat.
 func (s *Sender) mayBeTurnedAway(p *payment) bool {
 	annex, whole := s.scribe.Annex(&p.note)
-	return p.terms.Prompt || !whole || annex != nil && (annex.Name != "" || annex.Original != nil) || s.mayRepeatLost(p)
-}
-
-// mayRepeatLost reports whether restores of both end ledgers may have lost a payment under an order's key.
-func (s *Sender) mayRepeatLost(p *payment) bool {
-	lost := func(hop protocol.Hop) bool {
-		return slices.ContainsFunc(s.ledgers.Dormant(hop.Ledger).Eras(), func(era protocol.Era) bool {
-			return era.Restored() && p.slot.Time <= era.Began.Add(customer.MaxDeadline)
-		})
-	}
-	return len(p.Hops) > 1 && s.knowsLedgers(p.Hops) && lost(p.Hops[0]) && lost(p.Hops[len(p.Hops)-1])
+	return p.terms.Prompt || !whole || annex != nil && (annex.Name != "" || annex.Original != nil) || s.Restores.Original(p.Hops, p.slot.Time)
 }
 
 // refundedEarly reports whether neither the time nor the end of its committee explains an attempt's refund.

@@ -2,12 +2,15 @@ package send
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/restore/halt"
+	"example.com/relay/internal/wallet/slots"
+	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
 
@@ -19,7 +22,9 @@ func (s *Sender) followEra() {
 	if s.era, s.lapses = s.home.Era(), s.home.Lapses(); !lapsed && (was == s.era || was == (protocol.EraID{})) {
 		return
 	}
-	byKey := func(a, b paymentKey) int { return cmp.Or(strings.Compare(a.sender, b.sender), a.key.Compare(b.key)) }
+	byKey := func(a, b slots.Key) int {
+		return cmp.Or(strings.Compare(a.Sender, b.Sender), a.Digest.Compare(b.Digest))
+	}
 	for _, key := range slices.SortedFunc(maps.Keys(s.payments), byKey) {
 		p := s.payments[key]
 		if p == nil {
@@ -37,32 +42,17 @@ func (s *Sender) followEra() {
 			s.start(p)
 		}
 	}
-	// The backup may end between a refund and its sequel.
-	clear(s.loose)
-	if s.swept, s.rests = false, nil; was != s.era {
-		s.tidy = s.mark(0)
+	if s.Sweep.Reset(was != s.era); s.started != 0 { // Otherwise the stream may not have begun, and CaughtUp will sweep.
+		s.Sweep.Begin(protocol.Present)
 	}
-	if s.started != 0 { // Otherwise the stream may not have begun, and CaughtUp will sweep.
-		s.sweep(&sweep{from: protocol.Present, later: map[paymentKey]bool{}})
-	}
-}
-
-// halted reports whether our ledger has been restored, and we lack the provider's word that money may leave.
-func (s *Sender) halted() bool {
-	if !s.rows.Serving() {
-		era := s.home.Eras().Current()
-		return era.Restored()
-	}
-	return halt.InForce(s.rows.Peek())
 }
 
 // awaitWord has a payment wait for that, and reports whether it must.
 func (s *Sender) awaitWord(p *payment) bool {
-	if !s.halted() {
+	if !s.Restores.Halted() {
 		return false
 	}
-	s.release(p, nil)
-	s.giveUpTurn(p)
+	s.standDown(p)
 	s.await(p, failure{customer.Halted, s.home.Ledger.ID})
 	return true
 }
@@ -70,25 +60,11 @@ func (s *Sender) awaitWord(p *payment) bool {
 // endOvertaken makes no attempt at an order from before a restore. Another process may have ended it in the lost time,
 // while we were paused, and its sender have paid some other way since. Its key stays free if nobody can know of it.
 func (s *Sender) endOvertaken(p *payment, placed bool) {
-	s.release(p, nil)
-	s.giveUpTurn(p)
+	s.standDown(p)
 	if placed || p.mustEnd() {
 		s.close(p, failure{customer.Halted, s.home.Ledger.ID})
 	} else {
 		s.drop(p, protocol.Unavailable)
-	}
-}
-
-// mayBeLost reports whether an order's own times show that a restore may have lost an attempt at it, and so that it cannot be called refused.
-// If a bank's core has posted it, its failure says more than that.
-func (s *Sender) mayBeLost(p *payment) bool {
-	switch era, deadline := s.home.Eras().Current(), p.Order.Deadline; {
-	case !era.Restored(), customer.Posted(p.Failure.Refusal):
-		return false
-	case p.slot.Time != 0 && p.slot.Time <= era.Began:
-		return true
-	default: // A later time in its key shows nothing, since the clock that made it may be ahead.
-		return deadline != 0 && deadline <= min(s.now, era.Began.Add(customer.MaxDeadline))
 	}
 }
 
@@ -112,7 +88,7 @@ func (s *Sender) takeAgain(old *payment) *payment {
 // passOver follows a slot that the ledger voided to make way for a later attempt, which is waiting for its money.
 // The order has been paid, so it must not be tried again, and has no final answer until that break is mended.
 func (s *Sender) passOver(e *protocol.Escrow) {
-	p := s.payments[paymentKey{e.Payer, e.Key}]
+	p := s.payments[slots.KeyOf(&e.Slot)]
 	if p == nil {
 		return
 	}
@@ -121,32 +97,64 @@ func (s *Sender) passOver(e *protocol.Escrow) {
 	s.drop(p, protocol.Unavailable)
 }
 
-// Rebuild returns the command for the first escrow, with no proof, and the route of the attempt that a stub was sealed for, or nil if it is not ours.
-func (s *Sender) Rebuild(terms *protocol.Terms, sealed []byte) (*protocol.Reinstate, []protocol.Hop) {
-	attempt, n, vouched := s.scribe.OpenStub(terms, sealed)
-	if n == nil || len(n.Hops) == 0 || len(n.Hops) > protocol.MaxHops {
-		return nil, nil
+// A restore of our ledger may lose all of an order that was refunded. Its sender may have paid some other way since it was
+// told, so a repeat must not be paid. If a hop survives on another ledger, its connector brings the stub back, and the order is ended again.
+//
+// The Void for that must wait until the ledger opens, since a later attempt may yet be proven to have paid. So a row keeps the order meanwhile.
+
+// LostRefund takes the stub of a refunded hop. It calls done once no repeat can be paid, and not at all if the connector must bring the stub again.
+func (s *Sender) LostRefund(party ledgerclient.Party, terms *protocol.Terms, stub []byte, done func()) {
+	_, n, vouched := s.scribe.OpenStub(terms, stub)
+	if n == nil || !vouched {
+		done()
+		return
 	}
-	p := &payment{note: *n, slot: protocol.SlotOf(n.Order.Sender, n.Order.Key)}
-	p.Tidy, p.slot.Attempt = s.mark(0), attempt
-	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil {
-		p.Grant.Identity, p.Grant.Name, p.Grant.Use, p.Grant.Key = receiver.Identity(), receiver.Firm.Name, protocol.Signing, terms.Receiver
-	}
-	first := &protocol.Reinstate{Unvouched: !vouched, Prepare: protocol.Prepare{
-		Slot: p.slot, Payee: p.Hops[0].Payee, Amount: p.Hops[0].Amount, Terms: *terms, Expiry: p.Hops[0].Expiry, Note: s.writer.Note(&p.note),
-		Rider: p.Rider(),
-	}}
-	// If a payee has left, or an early one has changed its key, the letters cannot be written again. A later hop that is lost too is then a break.
-	if a := s.attempt(p, *terms); a != nil && a.Terms == *terms && a.Route.Valid() {
-		first.Route = a.Route
-	}
-	if !s.knowsLedgers(p.Hops) {
-		return first, nil
-	}
-	return first, p.Hops
+	slot := protocol.SlotOf(n.Order.Sender, n.Order.Key)
+	s.home.DoFor(s.now, party, slot.Find(), func(r *protocol.Reply) {
+		p := s.payments[slots.KeyOf(&slot)]
+		switch {
+		case !s.serving || !s.rows.Serving(): // We may not have heard of the restore yet.
+		case !s.Restores.Attempt(terms):
+			done()
+		case r.Refusal != protocol.NotFound, p != nil && (p.saved != nil || p.terms == *terms || p.Order != n.Order):
+			done() // The key has a slot, or an order of this era's.
+		default:
+			s.endAgain(slot, n, p, done)
+		}
+	})
 }
 
-// knowsLedgers reports whether the directory has all of a route's. A lost disk may have taken part of it.
-func (s *Sender) knowsLedgers(hops []protocol.Hop) bool {
-	return !slices.ContainsFunc(hops, func(hop protocol.Hop) bool { return s.config.Network.Ledger(hop.Ledger) == nil })
+// endAgain is given the payment of a repeat that has come already, or nil.
+func (s *Sender) endAgain(slot protocol.Slot, lost *note, p *payment, done func()) {
+	lost.Locked = true // That tells its row from those of orders that are to go on.
+	switch {
+	case p == nil:
+		p = s.take(slot, *lost)
+	case p.stage == preparing:
+		s.retract(p)
+		p.forgone = true
+	}
+	p.Locked, p.keeping = true, writing
+	if p.previous == nil {
+		s.standDown(p)
+		s.closeLost(p, lost)
+	}
+	s.rows.Update(func(t *state.Tx) error {
+		if p.stage != ended && p.saved == nil {
+			t.Set(state.Row{Key: p.rowKey(), Value: s.writer.Note(lost)})
+		}
+		return nil
+	}, func(err error) {
+		if err == nil || errors.Is(err, protocol.OverLimit) || errors.Is(err, protocol.DiskFull) { // With no room for the row, our memory must do.
+			done()
+		}
+	})
+}
+
+// closeLost ends an order whose refunded attempt a restore has lost.
+func (s *Sender) closeLost(p *payment, lost *note) {
+	p.Deadline = lost.Deadline // The refund's webhook is named by it, and a repeat may have had another by default.
+	if p.previous = lost; p.stage != closing {
+		s.close(p, failure{Refusal: customer.LostInRestore})
+	}
 }

@@ -18,7 +18,7 @@ const much = 8
 // doubt notes that a payment's proposal, if any connector has had one, led to no escrow.
 func (s *Sender) doubt(p *payment) {
 	if len(p.Hops) > 1 {
-		s.shares.doubted.add(s.now, p.Order.Sender)
+		s.shares.doubt(s.now, p.Order.Sender)
 	}
 }
 
@@ -33,35 +33,35 @@ func (s *Sender) needsCover(p *payment, plan *market.Plan) bool {
 			return true
 		}
 	}
-	return s.shares.mayLackFunds(s.now, p.Order.Sender)
+	return s.shares.unproven.has(s.now, p.Order.Sender)
 }
 
 func (s *Sender) checkFunds(p *payment, cost protocol.Amount) {
 	s.enter(p, funding)
 	p.cover(0)
-	s.readFunds(p, readFunds{cost: cost, stale: true})
+	s.readFunds(p, cost, true)
 }
 
-func (s *Sender) readFunds(p *payment, read readFunds) {
-	s.home.Do(s.now, &protocol.GetBalance{Account: p.Order.Sender, Stale: read.stale}, s.replyTo(p.ticket(), read))
+func (s *Sender) readFunds(p *payment, cost protocol.Amount, stale bool) {
+	s.home.Request(&protocol.GetBalance{Account: p.Order.Sender, Stale: stale}, p.ticket().reply(func(p *payment, r *protocol.Reply) { s.funded(p, cost, stale, r) }))
 }
 
 // funded goes on with a proposal if the sender can pay for it, and for its others too.
-func (s *Sender) funded(p *payment, read readFunds, r *protocol.Reply) {
-	sender, cost := p.Order.Sender, read.cost
+func (s *Sender) funded(p *payment, cost protocol.Amount, stale bool, r *protocol.Reply) {
+	sender := p.Order.Sender
 	switch balance, ok := r.Body.(*protocol.Balance); {
-	case read.stale && (!ok || balance.Available < cost || balance.Standing == protocol.Frozen):
-		s.readFunds(p, readFunds{cost: cost}) // No order is refused on a stale word.
+	case stale && (!ok || balance.Available < cost || balance.Standing == protocol.Frozen):
+		s.readFunds(p, cost, false) // No order is refused on a stale word.
 	case !ok:
-		s.shares.doubted.add(s.now, sender)
+		s.shares.doubt(s.now, sender)
 		s.close(p, failure{cmp.Or(r.Refusal, protocol.Unavailable), s.home.Ledger.ID})
 	case balance.Standing == protocol.Closed:
 		s.close(p, failure{protocol.UnknownAccount, s.home.Ledger.ID})
 	case balance.Standing == protocol.Frozen:
-		s.shares.doubted.add(s.now, sender)
+		s.shares.doubt(s.now, sender)
 		s.close(p, failure{protocol.AccountFrozen, s.home.Ledger.ID})
 	case balance.Available < cost:
-		s.shares.doubted.add(s.now, sender)
+		s.shares.doubt(s.now, sender)
 		s.close(p, failure{protocol.InsufficientFunds, s.home.Ledger.ID})
 	case balance.Available-cost < p.place.Account.Covered:
 		// The others may fail, or may be in the balance already.

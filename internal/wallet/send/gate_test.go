@@ -1,12 +1,15 @@
 package send
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/admission"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
@@ -167,5 +170,37 @@ func TestOverloadLocksNothingThatWouldArriveAtTheLastMoment(t *testing.T) {
 		if locked != test.wantLocked || voided == locked {
 			t.Errorf("%+v: locked is %v, and voided %v", test, locked, voided)
 		}
+	}
+}
+
+func TestOnlyOrdersThatHaveHadNoAnswerAreShed(t *testing.T) {
+	c := newCounter(t)
+	c.narrow(4, 4)
+	c.appeals.Charge(clock, "", 1<<20)
+	of := func(i int) client.Order {
+		return client.Order{Key: "k", Sender: fmt.Sprint("A:", i), Receiver: "B:1", Amount: 10, MaxCost: 100}
+	}
+	if refusal := c.PayFor(nil, of(0), nil); refusal != nil {
+		t.Fatal(refusal)
+	}
+	taken, shed := 0, 0
+	for round := range 8 {
+		c.At(time.Duration(round) * admission.ReviewEvery)
+		c.Round("", 2*admission.OverWait)
+		for i := range 10 << round {
+			before, returned := len(c.payments), false
+			c.Order(nil, &read(of(10<<round + i))[0], func(_ client.Payment, why *client.Error) {
+				if returned {
+					shed++
+				}
+				if why == nil || why.Code != string(protocol.Busy) || why.RetryAfterMS == 0 {
+					t.Errorf("a caller is told %v", why)
+				}
+			})
+			taken, returned = taken+len(c.payments)-before, true
+		}
+	}
+	if shed == 0 || len(c.payments) > 2+taken-shed || c.payments[slots.Key{Sender: "0", Digest: protocol.KeyOf("k")}] == nil || len(requests[protocol.Void](c)) > 0 {
+		t.Errorf("%d were taken, %d shed, and %d are left", taken, shed, len(c.payments))
 	}
 }

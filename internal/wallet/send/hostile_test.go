@@ -14,7 +14,7 @@ import (
 )
 
 func (c *counter) pay(sender, key, receiver string) *client.Error {
-	return c.Pay(client.Order{Key: key, Sender: sender, Receiver: receiver, Amount: 10, MaxCost: 20, Mode: client.Universal}, nil)
+	return c.PayFor(nil, client.Order{Key: key, Sender: sender, Receiver: receiver, Amount: 10, MaxCost: 20, Mode: client.Universal}, nil)
 }
 
 // agree has everybody say yes, and returns the wallet's request for the first hop.
@@ -160,6 +160,35 @@ func TestAReceiverCannotFrameAConnectorWithABar(t *testing.T) {
 	}
 }
 
+func TestWhenNothingIsPaidAWalletDialsFewLedgersToAskWhy(t *testing.T) {
+	c := newCounter(t)
+	p := c.hold("A:0", "k")
+	p.Mode = protocol.Atomic
+	c.shares.dials.Charge(c.now, "", c.shares.dials.Burst)
+	if c.investigate(p); c.ledgers.Awake("B") {
+		t.Fatal("it dials beyond its allowance")
+	}
+	c.now = c.now.Add(time.Second)
+	if c.investigate(p); !c.ledgers.Awake("B") {
+		t.Error("a second later it still does not ask")
+	}
+}
+
+func TestWhileTheNetworkSettlesALatePaymentDialsNobodyForAQuarterOfItsTime(t *testing.T) {
+	c := newCounter(t)
+	p := c.hold("A:0", "k")
+	p.Mode, p.began, p.Deadline = protocol.Atomic, c.now, c.now.Add(10*time.Second)
+	c.Market.Beat(protocol.LongestBeat)
+	c.now = c.now.Add(2 * time.Second)
+	if c.investigate(p); c.ledgers.Awake("B") {
+		t.Fatal("it dials at once")
+	}
+	c.now = c.now.Add(time.Second)
+	if c.investigate(p); !c.ledgers.Awake("B") {
+		t.Error("a second later it still does not ask")
+	}
+}
+
 // The ledger answers each probe, with a missing hop, but never the question that an accusation begins with.
 func TestAnotherLedgerCannotMakeQuestionsPileUp(t *testing.T) {
 	c := newCounter(t)
@@ -202,7 +231,7 @@ func TestAForgedNoteIsNoPayment(t *testing.T) {
 	for _, hops := range [][]protocol.Hop{nil, {{}}} {
 		transfer.Note = new(notes.Writer).Note(&note{Order: order{Sender: "watched", Amount: 1000}, Hops: hops})
 		c.Show(transfer)
-		if view, ours := c.View(&transfer); ours {
+		if view, ours := c.Slots.View(&transfer); ours {
 			t.Errorf("it shows %+v", view)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 func (s *Sender) needsInquest(p *payment) bool {
 	o := &p.Order
 	pooled := s.home.InPool(o.Sender) || o.Receiver.Ledger == s.home.Ledger.ID && s.home.InPool(o.Receiver.Account)
-	return pooled && p.cleared != s.home.Era() && slices.ContainsFunc(s.home.Eras(), func(era protocol.Era) bool { return era.Restored() })
+	return pooled && p.cleared != s.home.Era() && s.Restores.Anything()
 }
 
 func (s *Sender) inquest(p *payment, use func(failure)) {
@@ -42,15 +42,12 @@ func (s *Sender) askBeforeAttempt(p *payment) bool {
 	if !s.needsInquest(p) {
 		return false
 	}
-	s.release(p, nil)
-	s.giveUpTurn(p)
-	s.enter(p, pausing)
-	s.gate.Park(&p.place)
+	s.standDown(p)
+	s.park(p)
 	s.inquest(p, func(found failure) {
 		switch {
 		case found.Refusal == protocol.OK:
-			s.enter(p, queued)
-			s.admit(p)
+			s.rejoin(p)
 		case found.Refusal == protocol.Unavailable:
 			s.await(p, found)
 		case found.Refusal == customer.AlreadyEnded && p.saved != nil: // It is this very order that has ended.
@@ -75,16 +72,10 @@ func (s *Sender) askBeforeVoiding(p *payment) bool {
 		case found.Refusal != protocol.Unavailable:
 			s.void(p)
 		case p.mustEnd():
-			s.gate.Park(&p.place)
-			s.after(voidAgain, p)
+			s.voidLater(p)
 		default:
 			s.drop(p, protocol.Unavailable)
 		}
 	})
 	return true
-}
-
-// mustEnd reports whether anybody may know of a payment but the callers who wait for it.
-func (p *payment) mustEnd() bool {
-	return p.saved != nil || p.unattended || p.keeping >= writing || p.Locked
 }

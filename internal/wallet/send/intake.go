@@ -5,6 +5,7 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/orders"
 	"example.com/relay/internal/wallet/restore/halt"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
@@ -51,7 +52,7 @@ func (s *Sender) Take(gone customer.Gone, batch []orders.Request, done func(refu
 	s.keepAfter(keepBatchAfter, call)
 }
 
-// Order is Pay for a caller that is told pending, if the order has to wait long for its route.
+// Order is PayFor for a caller that is told pending, if the order has to wait long for its route.
 func (s *Sender) Order(gone customer.Gone, r *orders.Request, saved customer.Answer[client.Payment]) {
 	call := &intake{gone: gone, orders: []entry{{Request: r}}, left: 1}
 	wt := waiter{gone: gone, done: saved, call: call}
@@ -61,13 +62,7 @@ func (s *Sender) Order(gone customer.Gone, r *orders.Request, saved customer.Ans
 	s.keepAfter(keepOrderAfter, call)
 }
 
-// Pay takes an order, unless it returns a refusal. It calls saved, if that is
-// not nil, once the ledger has the payment or its failure.
-func (s *Sender) Pay(in client.Order, saved customer.Answer[client.Payment]) *client.Error {
-	return s.PayFor(nil, in, saved)
-}
-
-// PayFor is Pay for a caller that may give up.
+// PayFor takes an order, unless it returns a refusal. It calls saved, if that is not nil, once the ledger has the payment or its failure.
 func (s *Sender) PayFor(gone customer.Gone, in client.Order, saved customer.Answer[client.Payment]) *client.Error {
 	return s.order(&entry{Request: new(orders.Read(s.home.Ledger.ID, &in))}, waiter{gone: gone, done: saved})
 }
@@ -78,10 +73,10 @@ func (s *Sender) order(e *entry, wt waiter) *client.Error {
 		return e.Refusal
 	}
 	o, slot := &e.Order, e.Slot
-	p, attended := s.payments[paymentKey{slot.Payer, slot.Key}], wt.done != nil || wt.call != nil
+	p, attended := s.payments[slots.KeyOf(&slot)], wt.done != nil || wt.call != nil
 	wt.order, wt.first = o, p == nil
 	switch {
-	case p == nil && s.halted():
+	case p == nil && s.Restores.Halted():
 		if !attended {
 			return halt.Refusal
 		}
@@ -134,8 +129,8 @@ func (s *Sender) onlyRepeat(wt waiter, ifNew func(done func(*client.Error))) {
 			done(none, refusal)
 		}
 	}
-	s.find(s.home.Address(o.Sender).String(), o.Key, failed, func(e *protocol.Escrow, n *note) {
-		if view := s.outgoing(e, n); n.Order == o {
+	s.Slots.Find(s.home.Address(o.Sender).String(), o.Key, failed, func(e *protocol.Escrow, n *note) {
+		if view := s.Slots.Payment(e, n); n.Order == o {
 			if view.State.Final() {
 				s.home.Announce(e, view) // As for any repeat.
 			}

@@ -127,7 +127,7 @@ func TestOrdersThatWaitAreKeptBeforeTheyAreAnsweredAndEndAfterACrash(t *testing.
 	next.Step(clock.Add(time.Minute), "", nil)
 	next.Serving(true)
 	var told client.Payment
-	next.Payment("A:0", "7", true, func(p client.Payment, _ *client.Error) { told = p })
+	next.PaymentFor(nil, "A:0", "7", true, func(p client.Payment, _ *client.Error) { told = p })
 	next.At(time.Minute)
 	next.find(time.Minute)
 	ended := len(next.refuseAll(time.Minute))
@@ -178,7 +178,7 @@ func TestASingleOrderThatWaitsLongIsCalledPending(t *testing.T) {
 	c.At(keepOrderAfter)
 	c.find(keepOrderAfter)
 	c.shelf.commit()
-	c.Payment("A:0", "0", false, tell)
+	c.PaymentFor(nil, "A:0", "0", false, tell)
 	c.Trace(nil, "A:0", "0", tell)
 	c.At(keepOrderAfter)
 	c.find(keepOrderAfter)

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/notes"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
@@ -91,8 +92,7 @@ func (s *Sender) vet(orders []*payment, use func(free []*payment)) {
 			case refusal == protocol.OK:
 				free = append(free, p)
 			case p.unplaced():
-				s.release(p, nil)
-				s.giveUpTurn(p)
+				s.standDown(p)
 				s.close(p, failure{refusal, s.home.Ledger.ID})
 			}
 			if left--; left == 0 {
@@ -112,16 +112,15 @@ func (s *Sender) vetOne(p *payment, done func(protocol.Refusal)) {
 			done(refusal)
 			return
 		}
-		s.readLatest(p.slot.Find(), func(r *protocol.Reply) {
+		s.Slots.Latest(p.slot.Find(), func(r *protocol.Reply) {
 			switch e, filled := r.Body.(*protocol.Escrow); {
 			case !filled && r.Refusal == protocol.NotFound:
 				done(protocol.OK)
 			case !filled:
 				done(r.Refusal)
 			default:
-				if n := s.noteOf(e); n != nil && p.unplaced() { // Otherwise its own command will show that.
-					s.release(p, nil)
-					s.giveUpTurn(p)
+				if n := slots.Note(e); n != nil && p.unplaced() { // Otherwise its own command will show that.
+					s.standDown(p)
 					s.sent(e, n)
 				}
 				done(protocol.KeyReused)
@@ -189,7 +188,7 @@ func (s *Sender) Serving(serving bool) {
 			continue
 		}
 		slot := protocol.SlotOf(k.Order.Sender, k.Order.Key)
-		switch p := s.payments[paymentKey{slot.Payer, slot.Key}]; {
+		switch p := s.payments[slots.KeyOf(&slot)]; {
 		case p == nil:
 			p = s.take(slot, *k)
 			p.keeping, p.overtaken, found = writing, row.Doubted, append(found, p)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
@@ -30,7 +31,7 @@ func TestAPaymentWaitsForAListingThatIsYetToBeRead(t *testing.T) {
 			c.Step(later, "A/0", &protocol.Reply{Tag: r.Tag, Body: &protocol.Balance{Available: 100}})
 		}
 	}
-	if p := c.payments[paymentKey{"0", protocol.KeyOf("k")}]; p.stage != proposing || p.Hops[0].Amount != 19 {
+	if p := c.payments[slots.Key{Sender: "0", Digest: protocol.KeyOf("k")}]; p.stage != proposing || p.Hops[0].Amount != 19 {
 		t.Errorf("it is at stage %d, and offers %d", p.stage, p.Hops[0].Amount)
 	}
 }

@@ -61,7 +61,7 @@ func (s *Sender) chooseLocking(p *payment) {
 func (s *Sender) mayLockAtOnce(p *payment) bool {
 	bounds := s.home.Ledger.Bounds()
 	switch {
-	case s.shares.mayLackFunds(s.now, p.Order.Sender), s.cursor == 0, s.shortOfSpace():
+	case s.shares.unproven.has(s.now, p.Order.Sender), s.cursor == 0, s.shortOfSpace():
 		return false
 	case p.Deadline.Sub(s.now) <= bounds.Message+bounds.Commit+bounds.Skew:
 		return false // Our ledger may refuse the escrow as expired.
@@ -97,8 +97,8 @@ func (s *Sender) readBeforeLocking(p *payment) {
 	p.unread = 2
 	find := p.slot.Find()
 	find.Stale = true
-	s.home.Do(s.now, &protocol.GetBalance{Account: p.Order.Sender, Stale: true}, s.replyTo(p.ticket(), readCover{}))
-	s.home.Do(s.now, find, s.replyTo(p.ticket(), readSlot{}))
+	s.home.Request(&protocol.GetBalance{Account: p.Order.Sender, Stale: true}, p.ticket().reply(func(p *payment, r *protocol.Reply) { s.readOne(p, s.covers(p, r)) }))
+	s.home.Request(find, p.ticket().reply(func(p *payment, r *protocol.Reply) { s.readOne(p, p.vacant(r)) }))
 }
 
 // covers reports whether a balance is enough for all the sender's unanswered commands, this one included.
@@ -163,3 +163,23 @@ func (s *Sender) withheld(p *payment) {
 func (s *Sender) attempt(p *payment, terms protocol.Terms) *protocol.Attempt {
 	return s.scribe.Attempt(s.now, &p.note, p.slot, &terms)
 }
+
+// An earlier process may have sent Locks for an order, left no trace, and left the repeat to us, who must not call it refused.
+// It can do so no longer once we have our term, since it locks at once only while the ledger confirms its own.
+type tenure struct {
+	loads     int              // Of the rows, when we last looked. Each follows a new term.
+	takeovers int              // Those of them before which another process may have had one.
+	started   protocol.Instant // Until this time, another process may have sent Locks.
+	first     bool             // Our ledger had no history then.
+}
+
+// noticeTerm must come before any order is judged under a term.
+func (s *Sender) noticeTerm() {
+	s.loads = s.rows.Loads()
+	if n := s.rows.Takeovers(); n != s.takeovers {
+		s.takeovers, s.started, s.first = n, s.now, s.first && s.cursor == 0
+	}
+}
+
+// alone reports whether any other process that gets an order will know that we may have locked it, and has not refused it already.
+func (s *Sender) alone(p *payment) bool { return s.rows.Current() && !s.mayPredate(p) }

@@ -40,14 +40,14 @@ func TestALockIsQuotedAndCapped(t *testing.T) {
 			}
 			continue
 		}
-		c.Pay(o, nil)
+		c.PayFor(nil, o, nil)
 		_, prepare := c.agree()
 		lock := prepare.Expiry.Sub(prepare.Terms.Deadline).Milliseconds()
 		if prepare.Payee != row.answer || lock != row.lock || q.LockMS != lock || q.MaxLockMS < lock {
 			t.Errorf("%+v: it quotes %+v, and pays %s with a lock of %d ms", row, q, prepare.Payee, lock)
 		}
 		o.MaxLockMS++
-		if refusal := c.Pay(o, nil); refusal == nil || refusal.Code != string(protocol.KeyReused) {
+		if refusal := c.PayFor(nil, o, nil); refusal == nil || refusal.Code != string(protocol.KeyReused) {
 			t.Errorf("%+v: the same key with another limit gets %v", row, refusal)
 		}
 	}
@@ -61,12 +61,12 @@ func TestTheCapOnALockOutlivesAnAttemptAndARestart(t *testing.T) {
 		} else {
 			before.config.Wallet.MaxLock.Duration = 10 * time.Second
 		}
-		before.Pay(o, nil)
+		before.PayFor(nil, o, nil)
 		_, first := before.agree()
 
 		c := newSlowCounter(t, time.Minute) // Its own limit would allow the cheap connector.
 		c.Show(protocol.Escrow{Prepare: *first})
-		if refusal := c.Pay(o, nil); refusal != nil {
+		if refusal := c.PayFor(nil, o, nil); refusal != nil {
 			t.Errorf("the repeated order gets %v", refusal)
 		}
 		p := c.attempts[first.Terms.ID()]

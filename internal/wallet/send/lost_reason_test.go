@@ -11,7 +11,7 @@ import (
 func TestALostWordOfTheReceiversBankIsNotTakenForADecline(t *testing.T) {
 	for restored, want := range map[string]protocol.Refusal{"A": protocol.Declined, "B": protocol.Declined, "AB": customer.PossibleRepeat} {
 		c := newCounter(t)
-		c.Pay(spaceOrder, nil)
+		c.PayFor(nil, spaceOrder, nil)
 		c.Round("")
 		tag, prepare := c.agree()
 		c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})

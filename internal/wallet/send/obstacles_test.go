@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
@@ -59,7 +60,7 @@ func endure(t *testing.T, unwell map[string]spell, lastAnswersFirst bool) (*paym
 	}
 	c.Market.Peer("B/wallet").Doubt(clock.Add(time.Hour)) // So that it is asked.
 	c.pay("A:0", "k", "B:0")
-	p, parties := c.payments[paymentKey{"0", protocol.KeyOf("k")}], slices.Sorted(maps.Keys(unwell))
+	p, parties := c.payments[slots.Key{Sender: "0", Digest: protocol.KeyOf("k")}], slices.Sorted(maps.Keys(unwell))
 	const tick = 50 * time.Millisecond
 	waitsUntil := map[uint64]protocol.Instant{}
 	for at := time.Duration(0); at < time.Minute; at += tick {
@@ -119,6 +120,7 @@ func mixes(all bool, test func(first, second, receiver spell, lastAnswersFirst b
 }
 
 func TestAWaitingOrderGoesOnWhenItsCausesHavePassedInAnyMixAndOrder(t *testing.T) {
+	slow.Medium(t)
 	for _, rival := range []protocol.Refusal{protocol.OK, protocol.OverLimit, isDown, isFull} {
 		t.Run(fmt.Sprintf("its rival is %q for ever", rival), func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
@@ -27,11 +28,11 @@ func newFarCounter(t *testing.T) *counter {
 func (c *counter) order(key string, amount int64, within time.Duration) *payment {
 	c.T.Helper()
 	o := client.Order{Key: key, Sender: "A:0", Receiver: "B:0", Amount: amount, MaxCost: 2000, Mode: client.Atomic, Deadline: clock.Add(within).Time()}
-	if refusal := c.Pay(o, nil); refusal != nil {
+	if refusal := c.PayFor(nil, o, nil); refusal != nil {
 		c.T.Fatal(refusal)
 	}
 	c.Round("")
-	return c.payments[paymentKey{"0", protocol.KeyOf(key)}]
+	return c.payments[slots.Key{Sender: "0", Digest: protocol.KeyOf(key)}]
 }
 
 // answerReads plays our ledger's part in the reads that come before Locks, and returns how many Locks then leave.
@@ -69,7 +70,7 @@ func TestOnlyAYesInDoubtIsAskedFor(t *testing.T) {
 			l.Signature = wallettest.Key("B/wallet").Sign(l.Statement())
 			c.Round("B/wallet", l)
 		}, 10, brief, true},
-		"the sender is doubted": {func(c *counter) { c.shares.doubted.add(clock, "0") }, 10, brief, true},
+		"the sender is doubted": {func(c *counter) { c.shares.doubt(clock, "0") }, 10, brief, true},
 	} {
 		c := newFarCounter(t)
 		row.before(c)
@@ -116,7 +117,7 @@ func TestALockLeavesOnlyIfTheSendersEscrowWillFollow(t *testing.T) {
 // voidedAs returns what the customer is told once the Void of the last round has committed.
 func (c *counter) voidedAs() client.State {
 	_, voids := asked[*protocol.Void](c)
-	view, _ := c.View(&protocol.Escrow{Prepare: protocol.Prepare{Slot: voids[0].Slot, Note: voids[0].Note}, State: protocol.Voided})
+	view, _ := c.Slots.View(&protocol.Escrow{Prepare: protocol.Prepare{Slot: voids[0].Slot, Note: voids[0].Note}, State: protocol.Voided})
 	return view.State
 }
 
@@ -176,7 +177,7 @@ func TestAVoidDescribesTheAttemptThatWasMade(t *testing.T) {
 	if len(voids) != 1 {
 		t.Fatalf("it sent %d voids", len(voids))
 	}
-	n := c.noteOf(&protocol.Escrow{Prepare: protocol.Prepare{Slot: voids[0].Slot, Note: voids[0].Note}, State: protocol.Voided})
+	n := slots.Note(&protocol.Escrow{Prepare: protocol.Prepare{Slot: voids[0].Slot, Note: voids[0].Note}, State: protocol.Voided})
 	if made.Early == 0 || n.Early != made.Early || n.Nonce != made.Nonce {
 		t.Errorf("the attempt was %+v, and the void says %+v", made, n)
 	}
@@ -190,7 +191,7 @@ func TestAFullQueueAtOneConnectorDoesNotEndTheWaitAtAnother(t *testing.T) {
 		l.Signature = wallettest.Key("cheap").Sign(l.Statement())
 		c.Round("cheap", l)
 		o := client.Order{Key: key, Sender: "A:0", Receiver: "B:0", Amount: 10, MaxCost: 2000, Mode: client.Atomic, Deadline: clock.Add(brief).Time()}
-		if refusal := c.Pay(o, nil); refusal != nil {
+		if refusal := c.PayFor(nil, o, nil); refusal != nil {
 			t.Fatal(refusal)
 		}
 		waits := false

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
 
@@ -22,11 +21,6 @@ const (
 
 // A hesitation is a pause's place in shares.hesitating, or else in shares.stuck.
 type hesitation struct{ class, sender, stuckTo string }
-
-// passing reports whether the same question may get another answer in a moment.
-func passing(r protocol.Refusal) bool {
-	return r == protocol.Unavailable || r == protocol.LedgerSlow || r == protocol.NoCharter || r == protocol.Busy || r == customer.ClocksDiffer
-}
 
 // lastChance is when a payment that begins to wait now must stop.
 func (s *Sender) lastChance(p *payment) protocol.Instant {
@@ -61,12 +55,12 @@ func (s *Sender) await(p *payment, why failure) {
 
 func (s *Sender) pause(p *payment, why failure) {
 	if s.now >= p.giveUp {
+		s.gate.Park(&p.place) // It earns no credit, or an outage would end with far more than the way can carry.
 		s.close(p, why)
 		return
 	}
-	s.enter(p, pausing)
+	s.park(p)
 	s.beginWait(p, wait{what: "a route that is free", why: why})
-	s.gate.Park(&p.place) // Or a few accounts that pay a wallet which is down could hold all the credits.
 	p.forget(full | away)
 	s.endHesitations()
 	h := hesitation{class: strconv.FormatBool(p.prompt), sender: p.Order.Sender}
@@ -105,4 +99,16 @@ func (s *Sender) noRoom(o *entry) *client.Error {
 		return &refusal
 	}
 	return nil
+}
+
+// park has a payment pause without its credit. Otherwise a few accounts that pay a wallet which is down could hold them all.
+func (s *Sender) park(p *payment) {
+	s.enter(p, pausing)
+	s.gate.Park(&p.place)
+}
+
+// rejoin has a payment that has waited admitted like any other.
+func (s *Sender) rejoin(p *payment) {
+	s.enter(p, queued)
+	s.admit(p)
 }

@@ -2,12 +2,17 @@ package send
 
 import (
 	"slices"
+	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/notes"
+	"example.com/relay/internal/wallet/orders"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
@@ -15,11 +20,6 @@ const (
 	maxWaiters  = 64 // On one payment.
 	maxAttempts = 4
 )
-
-type paymentKey struct {
-	sender string
-	key    protocol.Hash
-}
 
 type payment struct {
 	note
@@ -68,12 +68,12 @@ type payment struct {
 	*pursuit                                      // Nil while the attempt goes well.
 }
 
-func (p *payment) key() paymentKey { return paymentKey{p.slot.Payer, p.slot.Key} }
+func (p *payment) key() slots.Key { return slots.KeyOf(&p.slot) }
 
 func (s *Sender) take(slot protocol.Slot, n note) *payment {
 	p := &payment{note: n, slot: slot, visits: 1}
 	p.waiters = p.firstWaiter[:0]
-	s.payments[paymentKey{slot.Payer, slot.Key}] = p
+	s.payments[slots.KeyOf(&slot)] = p
 	s.gate.Open(&p.place, p, slot.Payer, s.laneTo(n.Order.Receiver.Ledger))
 	return p
 }
@@ -95,4 +95,38 @@ func (s *Sender) setTerms(p *payment, terms *protocol.Terms, id protocol.Payment
 	if p.attempts++; id != (protocol.PaymentID{}) {
 		s.attempts[id] = p
 	}
+}
+
+const (
+	defaultDeadline = orders.DefaultDeadline
+	clockSlack      = orders.ClockSlack
+)
+
+type (
+	order = notes.Order
+	note  = notes.Note
+)
+
+// horizon is how far beyond our ledger's time the deadline may be. Our own clock set it, or judged it, and may have been wrong.
+func (p *payment) horizon() time.Duration {
+	if p.ordered == 0 { // An attempt before we started has passed that test.
+		return customer.MaxDeadline + clockSlack
+	}
+	return max(p.Deadline.Sub(p.ordered), 0) + clockSlack
+}
+
+func limits(n *note) *market.Order { return new(orders.Limits(n)) }
+
+func (s *Sender) details(n *note) protocol.Details { return n.Details(s.home.Ledger.ID) }
+
+// A failure is why a payment was not made, and who is to thank for that.
+type failure orders.Failure
+
+func (f failure) explain() *client.Error { return orders.Failure(f).Explain() }
+
+func passing(r protocol.Refusal) bool { return orders.Passing(r) }
+
+// mustEnd reports whether anybody may know of a payment but the callers who wait for it.
+func (p *payment) mustEnd() bool {
+	return p.saved != nil || p.unattended || p.keeping >= writing || p.Locked
 }

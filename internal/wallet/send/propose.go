@@ -193,9 +193,10 @@ func (s *Sender) draft(p *payment, plan *market.Plan) (protocol.Details, protoco
 }
 
 // wary reports whether a payment asks every connector first, whatever they have said of their room.
-// It does once anything has gone wrong with it, or lately with its sender.
+// It does once anything has gone wrong with it, or lately with its sender. That a busy connector had no room says nothing of the others.
 func (s *Sender) wary(p *payment) bool {
-	return p.Failure.Refusal != protocol.OK || p.slot.Attempt > 0 || p.Deadline.Sub(s.now) > longestUnasked || s.shares.doubted.has(s.now, p.Order.Sender)
+	crowdedOut := (p.Failure.Refusal == protocol.OverLimit || p.Failure.Refusal == protocol.NoLiquidity) && p.rounds < fewRounds && p.turn.waits == 0
+	return p.Failure.Refusal != protocol.OK && !crowdedOut || p.slot.Attempt > 0 || p.Deadline.Sub(s.now) > longestUnasked || s.shares.doubted.has(s.now, p.Order.Sender)
 }
 
 // sure reports whether we can expect a yes on an edge without asking.
@@ -209,35 +210,57 @@ func (s *Sender) sure(p *payment, e *market.Edge, out protocol.Amount) bool {
 func (s *Sender) doubtful(p *payment, plan *market.Plan) (edges []*market.Edge) {
 	wary := s.wary(p)
 	for i, e := range plan.Edges {
-		if wary || !s.sure(p, e, plan.Amounts[i+1]) {
+		if wary || !s.sure(p, e, plan.Amounts[i+1]) || e.Connector.Name == p.Failure.By {
 			edges = append(edges, e)
 		}
 	}
 	return edges
 }
 
-// surer returns a plan on which fewer need be asked, if the time that it saves is worth its price to the
-// sender. Otherwise it returns the plan given. The cheapest connector is often the one that is short of money.
-func (s *Sender) surer(p *payment, plan *market.Plan) *market.Plan {
-	var asking, crowding time.Duration
+// toll is what it is taken to cost to pay an amount out by an edge: for the last of our line there, and for a question.
+func (s *Sender) toll(p *payment, e *market.Edge, out protocol.Amount) (crowding, asking time.Duration) {
+	if market.Crowds(e, out, p.prompt) {
+		crowding = crowdedTime
+	}
+	if s.sure(p, e, out) {
+		return crowding, 0
+	}
+	// Nearby, one that sleeps or is silent is as good as any, or we would never hear from it again.
+	if asking = s.market.RoundTrip(e.Connector); asking < market.Worthwhile && e.Connector.Asleep() {
+		return crowding, 0
+	}
+	if !market.Sure(s.now, e, out, p.prompt) { // On a busy network a question misses a beat, and is worse than the last of a line.
+		crowding = max(crowding, s.home.Beat()) + s.home.Beat()
+	}
+	return crowding, max(asking, 1)
+}
+
+// tolls are those of a plan, whose questions are all asked at once.
+func (s *Sender) tolls(p *payment, plan *market.Plan) time.Duration {
+	var sum, longest time.Duration
 	for i, e := range plan.Edges {
-		out := plan.Amounts[i+1]
-		if !s.sure(p, e, out) {
-			asking = max(asking, s.market.RoundTrip(e.Connector), s.market.RoundTrip(plan.Receiver))
-		}
-		if market.Crowds(e, out, p.prompt) {
-			crowding += crowdedTime
+		crowding, asking := s.toll(p, e, plan.Amounts[i+1])
+		if sum += crowding; asking > 0 {
+			longest = max(longest, asking, s.market.RoundTrip(plan.Receiver))
 		}
 	}
-	if asking+crowding < market.Worthwhile || s.wary(p) || p.turn.granted != nil || p.Order.Exact() || plan.Receiver.WantsInvite(s.now) {
+	return sum + longest
+}
+
+// surer returns a plan with lower tolls, if the time that it saves is worth its price to the sender.
+// Otherwise it returns the plan given. The cheapest connector is often the one that is short of money.
+func (s *Sender) surer(p *payment, plan *market.Plan) *market.Plan {
+	tolls := s.tolls(p, plan)
+	if tolls < market.Worthwhile || p.Order.Urgency == 0 || s.wary(p) || p.turn.granted != nil || p.Order.Exact() || plan.Receiver.WantsInvite(s.now) {
 		return plan
 	}
 	o := limits(&p.note)
-	other := s.market.Search(o, p.Mode, p.Deadline, func(e *market.Edge, out protocol.Amount) bool {
-		// Nearby, one that sleeps will do too, or it would never tell us of its line.
-		return s.sure(p, e, out) && !market.Crowds(e, out, p.prompt) || asking < market.Worthwhile && e.Connector.Asleep() && !s.market.Avoids(e, o.Sender)
-	})
-	if other != nil && (p.Mode == protocol.Universal || other.Charter != nil) && other.Beats(plan, asking+crowding, o) {
+	o.Toll = func(e *market.Edge, out protocol.Amount) time.Duration {
+		crowding, asking := s.toll(p, e, out)
+		return crowding + asking
+	}
+	other := s.market.Search(o, p.Mode, p.Deadline, s.filter(p, promising))
+	if other != nil && (p.Mode == protocol.Universal || other.Charter != nil) && other.Beats(plan, tolls-s.tolls(p, other), o) {
 		return other
 	}
 	return plan

@@ -155,14 +155,31 @@ func (s *Sender) investigate(p *payment) {
 	if p.calledOff() {
 		s.callOff(p)
 	}
-	if p.spare == nil && (p.culprit != "" || p.outcome == protocol.UnknownAccount) {
+	if p.spare == nil && (p.culprit != "" || p.outcome == protocol.UnknownAccount || unexplained && !s.mayLook(p)) {
 		return
 	}
 	l := &blame.Look{Asked: s.now, Sightings: make([]*protocol.Sighting, len(p.Hops))}
 	p.lastLook = l
 	for i, id := range p.escrows() {
-		s.probe(p.Order.Sender, p.Hops[i].Ledger, &protocol.Probe{Escrow: id, Payment: p.id, Deadline: p.Deadline}, s.replyTo(p.attemptTicket(), readHop{l, i}))
+		s.probe(p.Order.Sender, p.Hops[i].Ledger, &protocol.Probe{Escrow: id, Payment: p.id, Deadline: p.Deadline},
+			p.attemptTicket().reply(func(p *payment, r *protocol.Reply) { s.sighted(p, l, i, r) }))
 	}
+}
+
+// mayLook reports whether we may link to a late attempt's ledgers now. When a whole network stalls, every wallet would dial every replica, and its
+// handshakes would keep it stalled. An atomic attempt loses only time by a later look.
+func (s *Sender) mayLook(p *payment) bool {
+	strange := 0
+	for _, hop := range p.Hops {
+		if p.Excuse(hop.Payee) != protocol.OK {
+			return true // It is not merely late.
+		} else if !s.ledgers.Awake(hop.Ledger) {
+			strange++
+		}
+	}
+	// While the network settles, most payments are late. One that has had under a quarter of its time can well wait.
+	early := s.market.Settling() && s.now.Sub(p.began) < p.Deadline.Sub(p.began)/4
+	return p.Mode != protocol.Atomic || (strange == 0 || !early) && s.shares.dials.Allow(s.now, "", strange)
 }
 
 // neverOffered gives up on an attempt that the receiver's wallet ignores. The next one will ask it first.
@@ -196,8 +213,9 @@ func (s *Sender) sighted(p *payment, l *blame.Look, hop int, r *protocol.Reply) 
 	if wrong > 0 && l.Sightings[wrong].Found {
 		s.convict(p, s.market.Peer(p.Hops[wrong-1].Payee))
 	} else if wrong > 0 {
-		out, request := p.Hops[wrong], readPayee{wrong, blame.HandedBack(l.Sightings[wrong-1])}
-		s.probe(p.Order.Sender, out.Ledger, &protocol.GetBalance{Account: out.Payee}, s.replyTo(p.attemptTicket(), request))
+		out, handedBack := p.Hops[wrong], blame.HandedBack(l.Sightings[wrong-1])
+		s.probe(p.Order.Sender, out.Ledger, &protocol.GetBalance{Account: out.Payee},
+			p.attemptTicket().reply(func(p *payment, r *protocol.Reply) { s.accused(p, wrong, handedBack, r) }))
 	}
 }
 
@@ -256,19 +274,19 @@ func (s *Sender) lostTrail(p *payment) {
 
 // accused lays a missing hop at the door of its payer, unless the ledger
 // has no such payee. That would be a way for a payee to frame whoever pays it.
-func (s *Sender) accused(p *payment, wrong readPayee, payee *protocol.Reply) {
-	hop, payer := p.Hops[wrong.hop], s.market.Peer(p.Hops[wrong.hop-1].Payee)
+func (s *Sender) accused(p *payment, wrong int, handedBack bool, payee *protocol.Reply) {
+	hop, payer := p.Hops[wrong], s.market.Peer(p.Hops[wrong-1].Payee)
 	switch {
 	case p.culprit != "", p.outcome == protocol.UnknownAccount:
-	case payee.Refusal == protocol.UnknownAccount && wrong.hop == len(p.Hops)-1:
+	case payee.Refusal == protocol.UnknownAccount && wrong == len(p.Hops)-1:
 		s.noReceiver(p)
 	case payee.Refusal == protocol.UnknownAccount:
 		s.convict(p, s.market.Peer(hop.Payee))
-	case payer != nil && p.GaveUp(payer.Name, wrong.handedBack):
+	case payer != nil && p.GaveUp(payer.Name, handedBack):
 		s.refusedLate(p, payer, cmp.Or(p.Excuse(payer.Name), protocol.Unavailable)) // Its reason may have been lost.
 		s.callOff(p)
 	default:
-		s.missed(p, wrong.hop)
+		s.missed(p, wrong)
 	}
 }
 

@@ -1,69 +1,31 @@
 package send
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/orders"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
-const (
-	traceTime = 2 * time.Second // After this, a ledger that has not answered is "unknown".
-)
+const traceTime = 2 * time.Second // After this, a ledger that has not answered is "unknown".
 
-// find reads the latest slot under a key of an account's present holder.
-func (s *Sender) find(sender, key string, done customer.Answer[client.Payment], use func(*protocol.Escrow, *note)) {
-	s.findOfAnyHolder(sender, key, done, func(e *protocol.Escrow, n *note) {
-		if s.inherited(e, n) {
-			done(client.Payment{}, s.refuseInherited(e, n))
-		} else {
-			use(e, n)
-		}
-	})
-}
-
-func (s *Sender) findOfAnyHolder(sender, key string, done customer.Answer[client.Payment], use func(*protocol.Escrow, *note)) {
-	ask := func(account string) wire.Value {
-		find := protocol.SlotOf(account, key).Find()
-		find.Sure = true
-		return find
-	}
-	customer.Read(s.home, sender, ask, done, func(e *protocol.Escrow) {
-		switch n := s.noteOf(e); {
-		case n == nil && tooNew(e):
-			done(client.Payment{}, customer.Refuse(protocol.Unsupported, "%v", wire.ErrTooNew))
-		case n == nil:
-			done(client.Payment{}, failure{Refusal: protocol.NotFound}.explain())
-		case s.provable(e):
-			use(e, n)
-		case len(s.unproved) < maxUnproved:
-			s.unproved = append(s.unproved, func() { s.findOfAnyHolder(sender, key, done, use) })
-		default:
-			done(client.Payment{}, failure{Refusal: protocol.Busy}.explain())
-		}
-	})
-}
-
-// Payment reads an outgoing payment, at once or when it is final.
-func (s *Sender) Payment(sender, key string, final bool, done customer.Answer[client.Payment]) {
-	s.PaymentFor(nil, sender, key, final, done)
-}
-
-// PaymentFor is Payment for a caller that may give up.
+// PaymentFor reads an outgoing payment, at once or when it is final.
 func (s *Sender) PaymentFor(gone customer.Gone, sender, key string, final bool, done customer.Answer[client.Payment]) {
 	account, _ := s.home.Account(sender)
-	under := paymentKey{account, protocol.KeyOf(key)}
+	under := slots.Key{Sender: account, Digest: protocol.KeyOf(key)}
 	if p := s.payments[under]; p != nil && (final || p.saved == nil) {
 		s.wait(p, waiter{final: final, gone: gone, done: done})
 		return
 	}
-	s.find(sender, key, done, func(e *protocol.Escrow, n *note) {
+	s.Slots.Find(sender, key, done, func(e *protocol.Escrow, n *note) {
 		if e.State == protocol.Refunded && s.payments[under] == nil {
 			s.sent(e, n) // The sweep has yet to reach it.
 		}
-		if view := s.outgoing(e, n); view.State.Final() || !final {
+		if view := s.Slots.Payment(e, n); view.State.Final() || !final {
 			done(view, nil)
 		} else if p := s.payments[under]; p != nil {
 			s.wait(p, waiter{final: true, gone: gone, done: done})
@@ -81,7 +43,7 @@ type trace struct {
 }
 
 // Trace reads a payment, and asks each ledger of its latest attempt about its hop.
-// Like Payment, it waits for an order that our ledger does not have yet.
+// Like PaymentFor, it waits for an order that our ledger does not have yet.
 func (s *Sender) Trace(gone customer.Gone, sender, key string, done customer.Answer[client.Payment]) {
 	saved := func(none client.Payment, refusal *client.Error) {
 		if refusal != nil {
@@ -94,14 +56,14 @@ func (s *Sender) Trace(gone customer.Gone, sender, key string, done customer.Ans
 	}
 	failed := func(none client.Payment, refusal *client.Error) {
 		account, _ := s.home.Account(sender)
-		if p := s.payments[paymentKey{account, protocol.KeyOf(key)}]; p != nil && refusal.Code == string(protocol.NotFound) {
+		if p := s.payments[slots.Key{Sender: account, Digest: protocol.KeyOf(key)}]; p != nil && refusal.Code == string(protocol.NotFound) {
 			s.wait(p, waiter{gone: gone, done: saved})
 		} else {
 			done(none, refusal)
 		}
 	}
-	s.find(sender, key, failed, func(e *protocol.Escrow, n *note) {
-		view := s.withTimeline(s.outgoing(e, n), n)
+	s.Slots.Find(sender, key, failed, func(e *protocol.Escrow, n *note) {
+		view := s.withTimeline(s.Slots.Payment(e, n), n)
 		if len(view.Hops) == 0 {
 			done(view, nil)
 			return
@@ -145,20 +107,36 @@ func (t *trace) finish() {
 	}
 }
 
-// Parties reads an outgoing payment's party data.
-func (s *Sender) Parties(sender, key string, done customer.Answer[*protocol.Parties]) {
-	s.findOfAnyHolder(sender, key, func(_ client.Payment, refusal *client.Error) { done(nil, refusal) }, func(_ *protocol.Escrow, n *note) {
-		done(s.partiesOf(n))
+// Repeat reads the payment that an order's key already has, if that is the same order. It never starts one.
+func (s *Sender) Repeat(gone customer.Gone, in client.Order, done customer.Answer[client.Payment]) {
+	account, _ := s.home.Account(in.Sender)
+	s.PaymentFor(gone, in.Sender, in.Key, false, func(view client.Payment, refusal *client.Error) {
+		judge := func(view client.Payment, first *note) {
+			if s.repeats(in, first) {
+				done(view, nil)
+			} else {
+				done(client.Payment{}, failure{Refusal: protocol.KeyReused}.explain())
+			}
+		}
+		switch p := s.payments[slots.Key{Sender: account, Digest: protocol.KeyOf(in.Key)}]; {
+		case refusal != nil:
+			done(view, refusal)
+		case p != nil && p.shown():
+			judge(view, &p.note)
+		default:
+			s.Slots.Find(in.Sender, in.Key, done, func(e *protocol.Escrow, n *note) { judge(s.Slots.Payment(e, n), n) })
+		}
 	})
 }
 
-func (s *Sender) partiesOf(n *note) (*protocol.Parties, *client.Error) {
-	switch private, whole := s.scribe.Private(n); {
-	case !whole:
-		return nil, customer.PartiesLost
-	case private.Parties == nil:
-		return nil, customer.NoParties
-	default:
-		return private.Parties, nil
+// repeats reports whether an order is the first again, once it has the first's value for each limit that it leaves out.
+func (s *Sender) repeats(in client.Order, first *note) bool {
+	was := s.orders.AsOrdered(first)
+	in.MaxCost, in.MinAmount, in.MaxLockMS = cmp.Or(in.MaxCost, was.MaxCost), cmp.Or(in.MinAmount, was.MinAmount), cmp.Or(in.MaxLockMS, was.MaxLockMS)
+	in.Mode, in.Urgency = cmp.Or(in.Mode, was.Mode), cmp.Or(in.Urgency, was.Urgency)
+	if in.Deadline.IsZero() {
+		in.Deadline = was.Deadline
 	}
+	again := orders.Read(s.home.Ledger.ID, &in)
+	return again.Refusal == nil && again.Order == first.Order
 }

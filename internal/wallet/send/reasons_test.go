@@ -14,7 +14,7 @@ import (
 // told plays an order to its refusal, and returns what its sender is told.
 func (c *counter) told(o client.Order, receiver protocol.Refusal) *client.Error {
 	c.T.Helper()
-	c.Pay(o, nil)
+	c.PayFor(nil, o, nil)
 	command, _ := c.play(time.Minute, func(to string, _ time.Duration) protocol.Refusal {
 		return map[string]protocol.Refusal{"B/wallet": receiver}[to]
 	})
@@ -22,7 +22,7 @@ func (c *counter) told(o client.Order, receiver protocol.Refusal) *client.Error 
 	if !refused {
 		c.T.Fatalf("the wallet sends %T", command)
 	}
-	view, _ := c.View(&protocol.Escrow{Prepare: protocol.Prepare{Slot: void.Slot, Note: void.Note}, State: protocol.Voided})
+	view, _ := c.Slots.View(&protocol.Escrow{Prepare: protocol.Prepare{Slot: void.Slot, Note: void.Note}, State: protocol.Voided})
 	return view.Failure
 }
 
@@ -64,7 +64,7 @@ func TestAMistypedReceiverIsNotItsWalletsFault(t *testing.T) {
 		p := c.hold("A:0", "k")
 		p.welcome = vouched
 		p.pursue()
-		c.accused(p, readPayee{hop: 1}, &protocol.Reply{Refusal: protocol.UnknownAccount})
+		c.accused(p, 1, false, &protocol.Reply{Refusal: protocol.UnknownAccount})
 		c.Round("")
 		if c.Market.Peer("B/wallet").Shunned(clock) != vouched || p.cause() != (failure{protocol.UnknownAccount, "B/wallet"}) || len(sent[*protocol.Withdraw](c)) != 1 {
 			t.Errorf("the wallet vouched for the account: %v. It is shunned: %v, and the cause is %+v", vouched, c.Market.Peer("B/wallet").Shunned(clock), p.cause())
@@ -82,7 +82,7 @@ func TestAPaymentOnOneLedgerDoesNotWaitForNotaries(t *testing.T) {
 		t.Fatalf("with the notary up, the quote is %+v: %v", q, refusal)
 	}
 	c.Round("N", node.Down{})
-	c.Pay(o, nil)
+	c.PayFor(nil, o, nil)
 	command, at := c.play(time.Minute, func(string, time.Duration) protocol.Refusal { return protocol.OK })
 	if prepare, ok := command.(*protocol.Prepare); !ok || prepare.Terms.Mode != protocol.Universal || at > time.Second {
 		t.Errorf("after %v the wallet sends %+v", at, command)
@@ -93,7 +93,7 @@ func TestAPaymentOnOneLedgerDoesNotWaitForNotaries(t *testing.T) {
 func TestALedgerThatCannotJudgeAKeyIsNotSaidToBeDown(t *testing.T) {
 	c := newCounter(t)
 	var told *client.Error
-	c.Pay(spaceOrder, func(_ client.Payment, refusal *client.Error) { told = refusal })
+	c.PayFor(nil, spaceOrder, func(_ client.Payment, refusal *client.Error) { told = refusal })
 	c.Round("")
 	tag, _ := c.agree()
 	c.Round("A/0", &protocol.Reply{Tag: tag, Refusal: protocol.Unavailable})

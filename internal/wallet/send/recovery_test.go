@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -73,7 +74,7 @@ func TestAnOrderOutlastsAPassingCondition(t *testing.T) {
 					t.Fatalf("%s says %s for %v: after %v the wallet sends %T", party, why, lasts, at, command)
 				}
 				if refused {
-					view, _ := c.View(&protocol.Escrow{Prepare: protocol.Prepare{Slot: void.Slot, Note: void.Note}, State: protocol.Voided})
+					view, _ := c.Slots.View(&protocol.Escrow{Prepare: protocol.Prepare{Slot: void.Slot, Note: void.Note}, State: protocol.Voided})
 					if f := view.Failure; f.By != party || strings.Contains(f.Message, "shortly") || !strings.Contains(f.Message, "new key") {
 						t.Errorf("%s says %s for good: the sender is told %+v", party, why, f)
 					}
@@ -109,7 +110,7 @@ func TestAPartyThatFindsALedgerSlowIsSparedTheNextQuestions(t *testing.T) {
 func TestAnOrderWaitsForAPlaceWhileItsDeadlineAllows(t *testing.T) {
 	c := newCounter(t)
 	c.pay("A:0", "k", "B:0")
-	p := c.payments[paymentKey{"0", protocol.KeyOf("k")}]
+	p := c.payments[slots.Key{Sender: "0", Digest: protocol.KeyOf("k")}]
 	c.enter(p, pausing)
 	c.enter(p, queued)
 	c.gate.Park(&p.place)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/orders"
+	"example.com/relay/internal/wallet/restore/lost"
 	"example.com/relay/protocol"
 )
 
@@ -34,11 +35,15 @@ type aftermath struct {
 	unexplained bool             // That has not ruled out a decline.
 }
 
+func (p *payment) refund() *lost.Refund {
+	return &lost.Refund{Route: p.Hops, Held: p.heldFrom, RefundedAt: p.refundedAt}
+}
+
 func (s *Sender) refunded(p *payment, e *protocol.Escrow) {
 	s.enter(p, refunded)
 	p.pursue()
 	s.checkPrompt(p, e)
-	s.loose[p.key()] = e.Cursor
+	s.Sweep.Loose[p.key()] = e.Cursor
 	p.heldFrom, p.refundedAt = e.PreparedAt, e.SettledAt
 	s.reconsider(p)
 }
@@ -71,14 +76,8 @@ func (s *Sender) reconsider(p *payment) {
 
 // final reports whether there can be no other attempt.
 func (s *Sender) final(p *payment) bool {
-	return p.Deadline.Sub(s.now) < minRetryTime || s.outOfTime(p) || p.slot.Attempt+1 >= maxAttempts || s.mayHaveEnded(p)
-}
-
-// mayHaveEnded reports whether a restore of our ledger may have lost an order's end. Its sender may have paid some other way since it was told.
-// An attempt that was put back is dated after the restore, so one that we only found on the ledger goes by its deadline.
-func (s *Sender) mayHaveEnded(p *payment) bool {
-	era := s.home.Eras().Current()
-	return era.Restored() && (p.heldFrom <= era.Began || p.ordered == 0 && p.Deadline <= era.Began.Add(p.horizon()))
+	return p.Deadline.Sub(s.now) < minRetryTime || s.outOfTime(p) || p.slot.Attempt+1 >= maxAttempts ||
+		s.Restores.Sequel(p.refund(), p.ordered == 0, p.Deadline, p.horizon())
 }
 
 // lingered ends a wait after a refund. What stopped the attempt may be a failover or a takeover at the receiver's end, which keeps its word from us too.
@@ -132,7 +131,7 @@ func (s *Sender) readReceiver(p *payment) {
 	if !p.asking {
 		last := len(p.Hops) - 1
 		question := &protocol.Probe{Escrow: p.escrows()[last], Payment: p.id, Deadline: p.Deadline}
-		p.asking = s.probe(p.Order.Sender, p.Hops[last].Ledger, question, s.replyTo(p.attemptTicket(), readReceiver{}))
+		p.asking = s.probe(p.Order.Sender, p.Hops[last].Ledger, question, p.attemptTicket().reply(s.receiverRead))
 	}
 }
 
@@ -140,7 +139,7 @@ func (s *Sender) receiverRead(p *payment, r *protocol.Reply) {
 	p.asking = false
 	switch hop, ok := r.Body.(*protocol.Sighting); {
 	case !ok, p.stage != refunded:
-	case hop.InDoubt && (s.mayBePutBack(p) || s.listedInDoubt(p)): // Another attempt could pay twice, as could a sender that is told that nobody signed.
+	case hop.InDoubt && (s.Restores.MayBePutBack(p.refund(), s.mayHaveExpired(p)) || s.Restores.Listed(p.refund())): // Another attempt could pay twice, as could a sender that is told that nobody signed.
 	case showsUnpaid(hop):
 		p.unpaid = true
 		s.reconsider(p)
@@ -154,42 +153,16 @@ func (s *Sender) receiverRead(p *payment, r *protocol.Reply) {
 // showsUnpaid reports whether the last hop of a refunded attempt is missing or refunded too.
 func showsUnpaid(hop *protocol.Sighting) bool { return !hop.Found || hop.State == protocol.Refunded }
 
-// mayBePutBack reports whether a refunded attempt may have a hop that executed, from which the last ledger could get back one that it has lost.
-// That takes a restore of our own ledger under it, or an expiry after a restore of that one. Nobody hands back an escrow whose later hop stands.
-func (s *Sender) mayBePutBack(p *payment) bool {
-	restored := func(ledger string) bool {
-		era := s.ledgers.Of(ledger).Eras().Current()
-		return era.Restored() && p.heldFrom <= era.Began
-	}
-	return restored(p.Hops[0].Ledger) || s.mayHaveExpired(p) && restored(p.Hops[len(p.Hops)-1].Ledger)
-}
-
-// listedInDoubt reports whether an attempt outlasted a restore of its last ledger. If that has lost the hop, it lists it, and its operator may pay the receiver.
-func (s *Sender) listedInDoubt(p *payment) bool {
-	if !s.knowsLedgers(p.Hops) {
-		return false
-	}
-	era := s.ledgers.Dormant(p.Hops[len(p.Hops)-1].Ledger).Eras().Current()
-	return era.Restored() && p.heldFrom <= era.Began && era.Began <= p.refundedAt
-}
-
 // inDoubt reports whether a refunded attempt may have paid its receiver at the expense of a connector that was
 // too late to claim, for all that the last ledger has shown. That cannot be before the deadline, when nothing has expired, unless that ledger has lost the hop.
 func (s *Sender) inDoubt(p *payment) bool {
 	explained := p.paid || p.unpaid || p.culprit != "" || p.outcome == protocol.Declined || p.outcome == protocol.UnknownAccount
-	return p.Mode == protocol.Universal && len(p.Hops) > 1 && !explained && (s.mayHaveExpired(p) || s.listedInDoubt(p))
+	return p.Mode == protocol.Universal && len(p.Hops) > 1 && !explained && (s.mayHaveExpired(p) || s.Restores.Listed(p.refund()))
 }
 
 // mayHaveExpired reports whether a refunded attempt's deadline has passed, by our clock or by our ledger's.
-func (s *Sender) mayHaveExpired(p *payment) bool { return max(s.now, p.refundedAt) >= p.Deadline }
-
-// endMayBeLost reports whether a refunded attempt may have been paid in a time that both its end ledgers have lost.
-func (s *Sender) endMayBeLost(p *payment) bool {
-	spans := func(hop protocol.Hop) bool {
-		era := s.ledgers.Dormant(hop.Ledger).Eras().Current()
-		return era.Restored() && p.heldFrom <= era.Began && era.Kept.Time <= p.refundedAt
-	}
-	return p.Mode == protocol.Universal && !p.paid && s.knowsLedgers(p.Hops) && spans(p.Hops[0]) && spans(p.Hops[len(p.Hops)-1])
+func (s *Sender) mayHaveExpired(p *payment) bool {
+	return max(s.now, p.refundedAt) >= p.Deadline
 }
 
 // abandon ends a payment whose last attempt was refunded.
@@ -197,14 +170,14 @@ func (s *Sender) abandon(p *payment) {
 	if s.askIfDeclined(p) {
 		return
 	}
-	why := p.cause()
+	why, mayBeLost := p.cause(), p.Mode == protocol.Universal && !p.paid && s.Restores.Payout(p.refund())
 	switch {
-	case s.inDoubt(p) && (s.mayHaveExpired(p) || !s.endMayBeLost(p)):
+	case s.inDoubt(p) && (s.mayHaveExpired(p) || !mayBeLost):
 		why = failure{Refusal: protocol.Stalled}
-	case s.endMayBeLost(p) && !slices.Contains([]protocol.Refusal{protocol.Declined, protocol.Stalled, customer.AlreadyPosted}, why.Refusal):
+	case mayBeLost && !slices.Contains([]protocol.Refusal{protocol.Declined, protocol.Stalled, customer.AlreadyPosted}, why.Refusal):
 		why = failure{Refusal: customer.LostInRestore} // An obstacle that it has met since says nothing of how it ended before.
 	case p.unexplained && p.outcome == protocol.OK && why == failure{Refusal: protocol.Withdrawn}:
-		if why.Refusal = customer.ReasonUnknown; s.mayRepeatLost(p) {
+		if why.Refusal = customer.ReasonUnknown; s.Restores.Original(p.Hops, p.slot.Time) {
 			why.Refusal = customer.PossibleRepeat
 		}
 	case why.By == "" && !p.paid && s.mayHaveExpired(p) && p.Deadline.Sub(p.refundedAt) <= orders.ClocksAgree: // Our clock alone cannot say so.

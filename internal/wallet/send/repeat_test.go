@@ -11,7 +11,7 @@ import (
 func TestRepeatsThatWereGivenUpMakeNobodyBusy(t *testing.T) {
 	c := newCounter(t)
 	order := client.Order{Key: "k", Sender: "A:0", Receiver: "B:0", Amount: 100, MaxCost: 200}
-	c.Pay(order, nil)
+	c.PayFor(nil, order, nil)
 	c.Round("")
 	_, prepare := c.agree()
 	held := &protocol.Escrow{ID: prepare.On("A"), Prepare: *prepare, State: protocol.Prepared, Cursor: 1}
@@ -24,7 +24,7 @@ func TestRepeatsThatWereGivenUpMakeNobodyBusy(t *testing.T) {
 		})
 	}
 	var state client.State
-	c.Pay(order, func(p client.Payment, _ *client.Error) { state = p.State })
+	c.PayFor(nil, order, func(p client.Payment, _ *client.Error) { state = p.State })
 	c.Round("")
 	for reads := 0; state == "" && reads < 2; reads++ {
 		requests := sent[*protocol.Request](c)

@@ -63,3 +63,9 @@ func (s *Sender) sealed(request *preparation) {
 	}
 	s.lock(p, a, request)
 }
+
+// ExpectToPay prepares for payments by way of a peer, or to it.
+func (s *Sender) ExpectToPay(p *market.Peer) {
+	s.sealing.belt.Wait()
+	s.sealing.scribe.Expect(s.now, p.Member)
+}

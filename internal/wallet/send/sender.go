@@ -7,6 +7,7 @@
 package send
 
 import (
+	"bytes"
 	"cmp"
 
 	"example.com/relay/client"
@@ -23,8 +24,10 @@ import (
 	"example.com/relay/internal/wallet/orders"
 	"example.com/relay/internal/wallet/policy"
 	"example.com/relay/internal/wallet/quote"
-	"example.com/relay/internal/wallet/receipt"
+	"example.com/relay/internal/wallet/restore/lost"
 	"example.com/relay/internal/wallet/send/letters"
+	"example.com/relay/internal/wallet/send/sweep"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
@@ -39,11 +42,14 @@ type Sender struct {
 	PaidMeanwhile func(*protocol.Escrow)
 	// Quotes prices the orders that it would take.
 	Quotes *quote.Desk
+	// Slots reads its payments from the ledger, Sweep finds those that an earlier process left, and Restores says what may have been lost.
+	Slots    *slots.Reader
+	Sweep    sweep.Sweeper
+	Restores *lost.Judge
 
 	config   *config.Node
 	out      *node.Outbox
 	now      protocol.Instant
-	latest   protocol.EscrowID // The last attempt that Changed has had, so that Made need not read its note.
 	home     *customer.Home
 	ledgers  *ledgerclient.Set
 	market   *market.Market
@@ -64,14 +70,15 @@ type Sender struct {
 	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
 
 	era       protocol.EraID // Of our ledger, as of the last round.
+	lapses    int            // Of its stream. Each needs another sweep.
 	tagSecret protocol.Hash  // See tags.go.
 
-	payments  map[paymentKey]*payment
+	payments  map[slots.Key]*payment
 	attempts  map[protocol.PaymentID]*payment
 	questions map[uint64]question // Proposals that await an answer, by tag.
 	inquiries inquiry.Book
 	policy    policy.Follower
-	timelines flow.Recent[paymentKey, *timeline]
+	timelines flow.Recent[slots.Key, *timeline]
 	timers    node.Timers[timer]
 	woken     flow.Queue[timer] // Those that have fallen due, by sender.
 	traces    node.Timers[*trace]
@@ -83,21 +90,17 @@ type Sender struct {
 	appeals  flow.Limit
 
 	tenure
-	sweeping
-	gate       *admission.Gate[*payment]
-	busy       *client.Error // What every order gets that the gate does not admit.
-	shares     shares
-	counts     counts
-	committees receipt.Committees
-	unproved   []func() // Reads to make again. See unproved.go.
+	gate   *admission.Gate[*payment]
+	busy   *client.Error // What every order gets that the gate does not admit.
+	shares shares
+	counts counts
 }
 
 // New returns a sender that knows of no payment.
 func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerclient.Set, m *market.Market, rows *state.Store) *Sender {
 	s := &Sender{
 		config: c, out: out, home: home, ledgers: ledgers, market: m, scribe: letters.New(c, home.Ledger.ID), rows: rows,
-		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
-		sweeping: sweeping{loose: map[paymentKey]uint64{}},
+		payments: map[slots.Key]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
 		standing: flow.Recent[protocol.Address, bool]{Size: maxStanding},
 		appeals:  newAppeals(),
 		gate:     admission.New[*payment](), shares: newShares(), counts: newCounts(),
@@ -106,7 +109,9 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 	s.Quotes = quote.NewDesk(c, out, home, m, s.orders, s.scribe, &s.inquiries, s.automatic)
 	s.policy.Rows = rows
 	m.Follow(s.policy.Policy)
-	s.tidy = s.mark(0)
+	s.Slots, s.Sweep = slots.New(home, m, rows, s.scribe), sweep.Sweeper{Config: c, Home: home, Found: s.swept}
+	s.Restores = &lost.Judge{Config: c, Home: home, Ledgers: ledgers, Market: m, Rows: rows, Scribe: s.scribe}
+	s.Sweep.Reset(true)
 	s.sealing.init(letters.New(c, home.Ledger.ID))
 	s.busy = orders.Failure{Refusal: protocol.Busy, By: c.Name}.Again()
 	return s
@@ -125,7 +130,7 @@ func (s *Sender) SetTime(now protocol.Instant) {
 
 // Reload adopts a new configuration. Payments under way keep the route and the committee that they have.
 func (s *Sender) Reload(c *config.Node) {
-	s.config = c
+	s.config, s.Sweep.Config, s.Restores.Config = c, c, c
 	s.orders.Reload(c)
 	s.Quotes.Reload(c)
 	s.scribe.Reload(c)
@@ -154,7 +159,7 @@ func (s *Sender) Expect(changes []protocol.Escrow) {
 	likely := room[:0]
 	for i := range changes {
 		if e := &changes[i]; len(e.Note) > 0 {
-			if p := s.payments[paymentKey{e.Payer, e.Key}]; p != nil {
+			if p := s.payments[slots.KeyOf(&e.Slot)]; p != nil {
 				likely = append(likely, p)
 			}
 		}
@@ -174,18 +179,17 @@ func (s *Sender) Changed(e *protocol.Escrow) {
 	if len(e.Note) == 0 {
 		return
 	}
-	if p := s.payments[paymentKey{e.Payer, e.Key}]; p != nil && p.wrote(e) {
-		s.latest = e.ID
+	if p := s.payments[slots.KeyOf(&e.Slot)]; p != nil && p.wrote(e) {
 		s.recognized.escrow, s.recognized.note = e.ID, e.Note
 		s.recorded(p, e, &p.note)
-	} else if n := s.noteOf(e); n != nil {
+	} else if n := slots.Note(e); n != nil {
 		s.sent(e, n)
 	}
 }
 
 // CaughtUp says that Changed has had every escrow that was held when we started, as of a cursor.
 func (s *Sender) CaughtUp(cursor uint64) {
-	s.sweep(&sweep{from: cursor + 1, later: map[paymentKey]bool{}})
+	s.Sweep.Begin(cursor + 1)
 	s.started, s.first = s.now, cursor == 0
 	if cursor > 0 { // Otherwise the ledger is new, and nobody has been waiting.
 		s.gate.StartSlowly(s.now, admission.Spare)
@@ -195,7 +199,7 @@ func (s *Sender) CaughtUp(cursor uint64) {
 // Followed says that Changed has had every change up to a cursor.
 func (s *Sender) Followed(cursor uint64) {
 	s.cursor = cursor
-	s.readUnproved()
+	s.Slots.Followed()
 }
 
 // Ready ends a round, and returns when the next timer falls due, or zero.
@@ -203,10 +207,11 @@ func (s *Sender) Ready() protocol.Instant {
 	s.Submit()
 	s.followEra()
 	s.gate.EndRound(s.now)
+	s.shed()
 	s.wakePayments()
 	s.letIn()
 	s.keepOverdue()
-	s.sweepOn()
+	s.out.WakeAt(s.Sweep.Ready(s.now))
 	s.Quotes.Ready()
 	for t := range s.traces.Due(s.now) {
 		t.finish()
@@ -219,3 +224,8 @@ func (s *Sender) Ready() protocol.Instant {
 
 // Idle reports whether every payment has ended.
 func (s *Sender) Idle() bool { return len(s.payments) == 0 }
+
+// Made reports whether an escrow is an attempt at one of our payments.
+func (s *Sender) Made(e *protocol.Escrow) bool {
+	return len(e.Note) > 0 && bytes.Equal(e.Note, s.recognized.note) && e.ID == s.recognized.escrow || slots.Note(e) != nil
+}

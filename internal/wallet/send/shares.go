@@ -18,16 +18,17 @@ type shares struct {
 	waiting map[bool]*flow.Room
 	// Questions about hops, by ledger. Those for one that is down must not pile up without end.
 	probing map[string]*flow.Room
+	dials   flow.Limit // Of ledgers, for such questions. Each payment that is paid unasked earns one more, once the network has settled.
 
 	// spurned are the senders for whom we lately asked every connector in vain,
 	// because of their limits. Their next payments get only a few rounds, or each of
 	// a griefer's orders would cost the network dozens of proposals.
 	spurned memory
-	// doubted are the senders whose proposals lately came to nothing: see funds.go.
-	doubted memory
-	// unproven are those whose proposals did for somebody else's slowness. They too must show that they have the money.
-	// But they need not ask everybody first, or a late network would be asked about every payment.
+	// unproven are the senders whose proposals lately came to nothing. They must show that they have the money: see funds.go.
 	unproven memory
+	// doubted must also ask every connector first, since that was not for somebody else's slowness. Each payment that they
+	// make shortens that. The busiest senders meet a full connector soonest, and a late network would be asked about all their payments.
+	doubted memory
 	// stalling are the ledgers whose wallets have lately stalled a prompt payment.
 	stalling memory
 }
@@ -46,13 +47,13 @@ func newShares() shares {
 	return shares{
 		hesitating: flow.Room{Size: 2 * maxHesitating}, stuck: flow.Room{Size: maxStuck},
 		waiting: map[bool]*flow.Room{false: {Size: maxWaiting}, true: {Size: maxWaiting}},
-		probing: map[string]*flow.Room{},
+		probing: map[string]*flow.Room{}, dials: flow.Limit{PerSecond: 2, Burst: 2 * protocol.MaxHops},
 	}
 }
 
-// mayLackFunds reports whether a sender may be tying connectors' money up with none of its own.
-func (s *shares) mayLackFunds(now protocol.Instant, sender string) bool {
-	return s.doubted.has(now, sender) || s.unproven.has(now, sender)
+func (s *shares) doubt(now protocol.Instant, sender string) {
+	s.unproven.add(now, sender)
+	s.doubted.add(now, sender)
 }
 
 func (s *shares) probesOf(ledger string) *flow.Room {
@@ -80,6 +81,13 @@ func (m *memory) add(now protocol.Instant, name string) {
 	}
 	if left := m.left(now, name); left <= remembered {
 		m.until[name] = now.Add(left + remembered)
+	}
+}
+
+// relieve takes a thirtieth of one time off.
+func (m *memory) relieve(now protocol.Instant, name string) {
+	if m.has(now, name) {
+		m.until[name] = m.until[name].Add(-remembered / 30)
 	}
 }
 

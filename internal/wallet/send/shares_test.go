@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/admission"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
@@ -39,8 +40,8 @@ func TestAFloodTakesOnlyItsPartOfTheWindow(t *testing.T) {
 		if c.Round(""); len(sent[*protocol.Propose](c)) != 1 {
 			t.Errorf("in a window of %d, another sender waits", window)
 		}
-		c.gate.Park(&c.payments[paymentKey{"0", protocol.KeyOf("0")}].place)
-		if c.Round(""); c.payments[paymentKey{"0", protocol.KeyOf(fmt.Sprint(part))}].stage != proposing || c.gate.Moving() != part+1 {
+		c.gate.Park(&c.payments[slots.Key{Sender: "0", Digest: protocol.KeyOf("0")}].place)
+		if c.Round(""); c.payments[slots.Key{Sender: "0", Digest: protocol.KeyOf(fmt.Sprint(part))}].stage != proposing || c.gate.Moving() != part+1 {
 			t.Errorf("in a window of %d, the next in line did not take the free place", window)
 		}
 	}
@@ -51,7 +52,7 @@ func TestASenderWhosePaymentsAreTurnedAwayLeavesTheGate(t *testing.T) {
 	for i := range 2 * admission.MaxPart {
 		c.pay("A:0", fmt.Sprint(i), "B:0")
 	}
-	account := c.payments[paymentKey{"0", protocol.KeyOf("0")}].place.Account
+	account := c.payments[slots.Key{Sender: "0", Digest: protocol.KeyOf("0")}].place.Account
 	for range 10 {
 		c.At(defaultDeadline)
 	}
@@ -100,12 +101,12 @@ func TestOneSenderCannotUseUpTheReadsOrTheWaiting(t *testing.T) {
 	for i := range 2 * customer.MaxReading {
 		c.balance("A:0", func(*client.Error) {})
 		if c.pay("A:0", fmt.Sprint(i), "B:0") == nil {
-			c.gate.Park(&c.payments[paymentKey{"0", protocol.KeyOf(fmt.Sprint(i))}].place)
+			c.gate.Park(&c.payments[slots.Key{Sender: "0", Digest: protocol.KeyOf(fmt.Sprint(i))}].place)
 		}
 	}
 	c.balance("A:1", func(refusal *client.Error) { t.Errorf("another's read gets %v", refusal) })
 	c.pay("A:1", "k", "B:0")
-	if p := c.payments[paymentKey{"1", protocol.KeyOf("k")}]; p.stage != pausing {
+	if p := c.payments[slots.Key{Sender: "1", Digest: protocol.KeyOf("k")}]; p.stage != pausing {
 		t.Errorf("another's payment does not wait for the receiver to come back: %v", p.Failure)
 	}
 }
@@ -140,7 +141,7 @@ func TestASenderWhoseProposalCameToNothingMustShowItsMoney(t *testing.T) {
 func TestASenderThatAsksForMuchOfAConnectorsMoneyMustShowItsOwn(t *testing.T) {
 	c := newCounter(t)
 	c.hold("A:1", "k") // The connector says that it has 1,000.
-	c.Pay(client.Order{Key: "k", Sender: "A:0", Receiver: "B:0", Amount: 500, MaxCost: 600, Mode: client.Universal}, nil)
+	c.PayFor(nil, client.Order{Key: "k", Sender: "A:0", Receiver: "B:0", Amount: 500, MaxCost: 600, Mode: client.Universal}, nil)
 	if c.Round(""); len(sent[*protocol.Propose](c)) > 0 || len(requests[*protocol.GetBalance](c)) != 1 {
 		t.Errorf("it sent %+v", c.Sent)
 	}

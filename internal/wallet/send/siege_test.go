@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/admission"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
@@ -19,10 +20,10 @@ func TestAGriefersNewAccountsDoNotCrowdTheGate(t *testing.T) {
 	}
 	pay := func(sender int, receiver string) *payment {
 		account := strconv.Itoa(sender)
-		if refusal := c.Pay(client.Order{Key: "k", Sender: "A:" + account, Receiver: receiver, Amount: 1, MaxCost: 10}, nil); refusal != nil {
+		if refusal := c.PayFor(nil, client.Order{Key: "k", Sender: "A:" + account, Receiver: receiver, Amount: 1, MaxCost: 10}, nil); refusal != nil {
 			t.Fatal(refusal)
 		}
-		return c.payments[paymentKey{account, protocol.KeyOf("k")}]
+		return c.payments[slots.Key{Sender: account, Digest: protocol.KeyOf("k")}]
 	}
 	griefer, honest, elsewhere := pay(1, "B:1"), pay(2, "B:2"), pay(3, "A:0")
 	if griefer.stage != queued || honest.stage != queued || elsewhere.stage == queued {
@@ -78,7 +79,7 @@ func TestAGriefersBacklogLeavesRoomForOrders(t *testing.T) {
 		c.gate.Siege.Full(c.now, "B")
 	}
 	for i := range 2*admission.MaxSuspects + 10 {
-		if refusal := c.Pay(client.Order{Key: "k", Sender: "A:" + strconv.Itoa(i), Receiver: "B:1", Amount: 1, MaxCost: 10}, nil); refusal != nil {
+		if refusal := c.PayFor(nil, client.Order{Key: "k", Sender: "A:" + strconv.Itoa(i), Receiver: "B:1", Amount: 1, MaxCost: 10}, nil); refusal != nil {
 			t.Fatal(refusal)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"log/slog"
-	"slices"
 	"time"
 
 	"example.com/relay/client"
@@ -13,6 +12,7 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/orders"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
@@ -73,7 +73,7 @@ type preparation struct {
 
 func (w *preparation) Replied(r *protocol.Reply) {
 	if !w.ticket.stale() {
-		w.sender.replied(w.ticket.payment, prepareSlot{}, r)
+		w.sender.prepared(w.ticket.payment, r)
 	}
 }
 
@@ -84,6 +84,7 @@ func (s *Sender) prepared(p *payment, r *protocol.Reply) {
 	if r.Refusal == protocol.OK && r.Body == nil {
 		return // The ledger's changes tell the rest.
 	}
+	s.noteSpace(r)
 	s.release(p, nil)
 	if r.Body == nil {
 		s.retract(p)
@@ -93,7 +94,7 @@ func (s *Sender) prepared(p *payment, r *protocol.Reply) {
 	case r.Refusal == protocol.UnknownAccount && len(p.Hops) > 1 && s.home.SeenOpen(p.Order.Sender):
 		s.noAccount(p, true)
 	case r.Refusal == protocol.UnknownAccount && len(p.Hops) > 1:
-		s.home.Do(s.now, &protocol.GetBalance{Account: p.Order.Sender}, s.replyTo(p.ticket(), readSender{}))
+		s.home.Request(&protocol.GetBalance{Account: p.Order.Sender}, p.ticket().reply(s.senderRead))
 	case s.inSlot(r):
 	case r.Refusal == protocol.OverLimit && len(p.Hops) > 1 && connector != nil && !p.crowded:
 		// The limit is the sender's own, or the connector leaves its changes unread. One try without it tells which.
@@ -148,22 +149,25 @@ func (s *Sender) void(p *payment) {
 	if s.askBeforeVoiding(p) {
 		return
 	}
-	p.Locked = p.Locked || s.mayPredate(p) || s.mayBeLost(p)
+	p.Locked = p.Locked || s.mayPredate(p) || s.Restores.Order(&p.note, p.slot.Time)
 	void := &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}
 	if p.unattended || p.keeping >= writing { // It was taken, so it must end even if its key has since become too old.
 		void.Deadline = min(p.slot.Time, s.now)
 	}
-	s.home.Do(s.now, void, s.replyTo(p.ticket(), voidSlot{}))
+	s.home.Request(void, p.ticket().reply(s.voided))
+}
+
+func (s *Sender) voidLater(p *payment) {
+	s.gate.Park(&p.place)
+	s.after(voidAgain, p)
 }
 
 func (s *Sender) voided(p *payment, r *protocol.Reply) {
-	if s.inSlot(r) {
+	if s.noteSpace(r); s.inSlot(r) {
 		return
 	}
 	if r.Refusal == protocol.TooOld {
-		find := p.slot.Find()
-		find.Sure = true
-		s.home.Do(s.now, find, s.replyTo(p.ticket(), recallSlot{}))
+		s.home.Request(slots.Sure(p.slot), p.ticket().reply(s.recalled))
 		return
 	}
 	// We cannot use this slot at all, so nothing of ours can be locked in it.
@@ -176,8 +180,7 @@ func (s *Sender) voided(p *payment, r *protocol.Reply) {
 	// would tell a repeat of them. Its callers wait for that end, since an error would say that nothing has changed.
 	// So must one that has made an attempt, and whose key a restore has left in doubt.
 	if r.Refusal == protocol.Unavailable && p.previous != nil || r.Refusal == protocol.DiskFull && (p.saved != nil || p.unattended || p.keeping >= writing || p.Locked && !s.mayPredate(p)) {
-		s.gate.Park(&p.place)
-		s.after(voidAgain, p)
+		s.voidLater(p)
 		return
 	}
 	// The slot is still free, and a repeat may find the account open, or space on the disk.
@@ -193,8 +196,7 @@ func (s *Sender) recalled(p *payment, r *protocol.Reply) {
 	if p.saved != nil || p.unattended || p.keeping >= writing {
 		// It may have been taken only after its Void was sent, or a new leader may still be fetching its archive.
 		if p.recalls++; p.recalls < maxRecalls {
-			s.gate.Park(&p.place)
-			s.after(voidAgain, p)
+			s.voidLater(p)
 			return
 		}
 		slog.Error("an order that was taken can pay nothing more, and its end cannot be told, since the ledger's archive is out of reach", "sender", p.Order.Sender, "key", p.Order.Key)
@@ -227,6 +229,12 @@ func (s *Sender) dropWith(p *payment, refusal *client.Error) {
 	p.waiters = nil
 }
 
+func (s *Sender) noteSpace(r *protocol.Reply) {
+	if r.Refusal == protocol.DiskFull {
+		s.diskFull = s.now
+	}
+}
+
 // shortOfSpace reports whether our ledger has lately had no space for a slot.
 func (s *Sender) shortOfSpace() bool {
 	return s.diskFull != 0 && s.now.Sub(s.diskFull).Abs() < shortFor
@@ -238,25 +246,25 @@ func (s *Sender) inSlot(r *protocol.Reply) bool {
 	if !ok {
 		return false
 	}
-	n := s.noteOf(e)
+	n := slots.Note(e)
 	// A reinstated attempt may follow one that has been voided since the restore, with a note or by the ledger with none.
-	overtaken := e.State == protocol.Voided && slices.ContainsFunc(s.home.Eras(), func(era protocol.Era) bool { return era.Restored() })
+	overtaken := e.State == protocol.Voided && s.Restores.Anything()
 	switch {
 	case n == nil && !overtaken:
-	case overtaken, e.State == protocol.Refunded, e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Certificate == nil, !s.provable(e):
+	case overtaken, e.State == protocol.Refunded, e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Certificate == nil, !s.Slots.Provable(e):
 		// A later slot may have ended the payment, and a receipt needs its proof.
-		unknown := s.payments[paymentKey{e.Payer, e.Key}] == nil
+		unknown := s.payments[slots.KeyOf(&e.Slot)] == nil
 		if unknown {
 			s.resuming++
 		}
-		s.readLatest(e.Find(), func(r *protocol.Reply) {
+		s.Slots.Latest(e.Find(), func(r *protocol.Reply) {
 			if unknown {
 				s.resuming--
 			}
-			if latest, ok := r.Body.(*protocol.Escrow); ok && s.noteOf(latest) != nil {
+			if latest, ok := r.Body.(*protocol.Escrow); ok && slots.Note(latest) != nil {
 				e = latest
 			}
-			if n := s.noteOf(e); n != nil {
+			if n := slots.Note(e); n != nil {
 				s.sent(e, n)
 			} else {
 				s.passOver(e)
@@ -276,19 +284,23 @@ func (p *payment) wrote(e *protocol.Escrow) bool {
 
 // sent acts on the ledger's word about one of our slots.
 func (s *Sender) sent(e *protocol.Escrow, n *note) {
-	p := s.payments[paymentKey{e.Payer, e.Key}]
-	if (p == nil || p.saved == nil) && s.inherited(e, n) {
-		if delete(s.loose, paymentKey{e.Payer, e.Key}); p != nil {
+	p := s.payments[slots.KeyOf(&e.Slot)]
+	var inherited *client.Error
+	if p == nil || p.saved == nil {
+		inherited = s.Slots.Inherited(e, n)
+	}
+	switch {
+	case inherited == nil && p == nil:
+		s.recorded(s.take(e.Slot, *n), e, n) // From before we started.
+	case inherited == nil:
+		s.recorded(p, e, n)
+	default:
+		if delete(s.Sweep.Loose, slots.KeyOf(&e.Slot)); p != nil {
 			s.release(p, nil)
 			s.retract(p)
-			s.dropWith(p, s.refuseInherited(e, n))
+			s.dropWith(p, inherited)
 		}
-		return
 	}
-	if p == nil {
-		p = s.take(e.Slot, *n) // From before we started.
-	}
-	s.recorded(p, e, n)
 }
 
 func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
@@ -312,16 +324,16 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 		s.setTerms(p, &e.Terms, e.Terms.ID())
 	}
 	if p.saved == nil || p.savedAt != p.attempts {
-		p.saved, p.savedAt = s.event(e, n, p.id), p.attempts
+		p.saved, p.savedAt = s.Slots.Event(e, n, p.id), p.attempts
 	} else {
-		p.saved = s.conclude(&customer.Event{Event: client.Event{Payment: p.saved.Payment}}, e, n)
+		p.saved = s.Slots.Conclude(&p.saved.Payment, e, n)
 	}
 	if !anothers {
 		s.home.Tell(e, p.saved)
 	}
 	s.answerWaiters(p)
 	s.readFor(p)
-	delete(s.loose, paymentKey{e.Payer, e.Key})
+	delete(s.Sweep.Loose, slots.KeyOf(&e.Slot))
 	switch e.State {
 	case protocol.Prepared:
 		s.held(p)
@@ -336,4 +348,47 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 // moment. A signature then would be in good time, and yet could be too late, so it is better to lock nothing.
 func (s *Sender) outOfTime(p *payment) bool {
 	return s.now.Sub(cmp.Or(p.ordered, p.place.Joined())) > admission.MaxTransit && max(p.Deadline.Sub(s.now), 0) < 2*s.gate.Lag()
+}
+
+// voidUnlessClosed leaves a new order's key free if its sender has no open account. Our ledger would void a closed one's slot.
+func (s *Sender) voidUnlessClosed(p *payment) {
+	if p.mustEnd() {
+		s.void(p)
+		return
+	}
+	t := p.ticket()
+	s.home.IsCustomer(ledgerclient.Party{Account: p.slot.Payer}, p.slot.Payer, func(refusal protocol.Refusal) {
+		switch {
+		case t.stale():
+		case refusal == protocol.UnknownAccount:
+			s.home.Request(slots.Sure(p.slot), t.reply(s.closedRead))
+		default:
+			s.void(p)
+		}
+	})
+}
+
+// closedRead still answers the repeat of an order from before the closing.
+func (s *Sender) closedRead(p *payment, r *protocol.Reply) {
+	if !p.mustEnd() && (r.Refusal == protocol.NotFound || r.Refusal == protocol.UnknownAccount) {
+		s.drop(p, protocol.UnknownAccount)
+	} else {
+		s.void(p)
+	}
+}
+
+// noteFor is what the ledger is to keep with a payment's next slot.
+func (s *Sender) noteFor(p *payment) []byte {
+	p.Tidy = s.Sweep.Recent(s.cursor)
+	p.noted = s.writer.Note(&p.note)
+	return p.noted
+}
+
+// swept takes an escrow that a sweep has found.
+func (s *Sender) swept(e *protocol.Escrow) {
+	if e.State == protocol.Executed && s.PaidMeanwhile != nil {
+		s.PaidMeanwhile(e)
+	} else if e.State == protocol.Refunded && s.payments[slots.KeyOf(&e.Slot)] == nil {
+		s.inSlot(&protocol.Reply{Body: e}) // Which looks for a slot filled since we started.
+	}
 }

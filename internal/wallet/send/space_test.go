@@ -43,7 +43,7 @@ func TestAnOrderThatTheLedgerHasNoSpaceForGetsAnErrorAndIsForgotten(t *testing.T
 			t.Fatalf("it is told %v, and the wallet keeps %d payments", told, len(c.payments))
 		}
 	}
-	c.Pay(spaceOrder, func(_ client.Payment, refusal *client.Error) { told = refusal })
+	c.PayFor(nil, spaceOrder, func(_ client.Payment, refusal *client.Error) { told = refusal })
 	check()
 
 	// Nor is a batch told that such an order was taken.
@@ -56,7 +56,7 @@ func TestAnOrderThatTheLedgerHasNoSpaceForGetsAnErrorAndIsForgotten(t *testing.T
 
 func TestAnOrderThatWasTakenEndsOnceThereIsSpace(t *testing.T) {
 	c := newCounter(t)
-	c.Pay(spaceOrder, nil)
+	c.PayFor(nil, spaceOrder, nil)
 	c.Round("")
 	c.refuseForSpace()
 	c.At(voidAgain)
@@ -85,7 +85,7 @@ func TestAConnectorIsNotBlamedForALedgerThatHasNoSpace(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCounter(t)
-			c.Pay(spaceOrder, nil)
+			c.PayFor(nil, spaceOrder, nil)
 			c.Round("")
 			tag, prepare := c.agree()
 			c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
@@ -121,7 +121,7 @@ func TestAnOrderThatGetsAnErrorForSpaceDoesNotUseUpItsKey(t *testing.T) {
 			var told []string
 			o := client.Order{Key: "k", Sender: "A:0", Receiver: "B:0", Amount: 10, MaxCost: 2000, Mode: client.Atomic, Deadline: clock.Add(brief / 2).Time()}
 			order := func() {
-				c.Pay(o, func(p client.Payment, refusal *client.Error) {
+				c.PayFor(nil, o, func(p client.Payment, refusal *client.Error) {
 					if refusal != nil {
 						told = append(told, refusal.Code)
 					} else {

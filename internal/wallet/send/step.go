@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/internal/wallet/send/blame"
 	"example.com/relay/protocol"
 )
 
@@ -107,30 +106,14 @@ func (t ticket) stale() bool {
 	return t.attempt != t.payment.attempts || t.visit != 0 && t.visit != t.payment.visits
 }
 
-// The requests that a payment makes of ledgers.
-type (
-	readFunds struct {
-		cost  protocol.Amount
-		stale bool
+// reply is what a ledger's client calls with the reply to a request. It passes that on unless the ticket is stale.
+func (t ticket) reply(use func(*payment, *protocol.Reply)) func(*protocol.Reply) {
+	return func(r *protocol.Reply) {
+		if !t.stale() {
+			use(t.payment, r)
+		}
 	}
-	readCover   struct{} // The balance, before Locks leave.
-	readSlot    struct{} // Is it vacant?
-	prepareSlot struct{}
-	readSender  struct{} // Does it have an account?
-	readClosed  struct{} // Has the key of an order from a closed account been used?
-	voidSlot    struct{}
-	recallSlot  struct{}
-	readHop     struct {
-		look *blame.Look
-		hop  int
-	}
-	// readPayee asks whether the payee of a missing hop has an account.
-	readPayee struct {
-		hop        int
-		handedBack bool // Its payer has given back the one before.
-	}
-	readReceiver struct{} // Was it paid?
-)
+}
 
 func (s *Sender) timedOut(p *payment) {
 	switch p.stage {
@@ -146,8 +129,7 @@ func (s *Sender) timedOut(p *payment) {
 			s.runCheck(p)
 			return
 		}
-		s.enter(p, queued)
-		s.admit(p)
+		s.rejoin(p)
 	case waiting:
 		s.turnDue(p)
 	case held:
@@ -158,47 +140,6 @@ func (s *Sender) timedOut(p *payment) {
 		s.void(p)
 	default:
 		panic(fmt.Sprintf("a payment has a timer while %v", p.stage))
-	}
-}
-
-func (s *Sender) replied(p *payment, request any, r *protocol.Reply) {
-	if r.Refusal == protocol.DiskFull && (request == prepareSlot{} || request == voidSlot{}) {
-		s.diskFull = s.now
-	}
-	switch request := request.(type) {
-	case readFunds:
-		s.funded(p, request, r)
-	case readCover:
-		s.readOne(p, s.covers(p, r))
-	case readSlot:
-		s.readOne(p, p.vacant(r))
-	case prepareSlot:
-		s.prepared(p, r)
-	case readSender:
-		s.senderRead(p, r)
-	case readClosed:
-		s.closedRead(p, r)
-	case voidSlot:
-		s.voided(p, r)
-	case recallSlot:
-		s.recalled(p, r)
-	case readHop:
-		s.sighted(p, request.look, request.hop, r)
-	case readPayee:
-		s.accused(p, request, r)
-	case readReceiver:
-		s.receiverRead(p, r)
-	default:
-		panic(fmt.Sprintf("a payment has no request %T", request))
-	}
-}
-
-// replyTo is what a ledger's client calls with the reply to a request.
-func (s *Sender) replyTo(t ticket, request any) func(*protocol.Reply) {
-	return func(r *protocol.Reply) {
-		if !t.stale() {
-			s.replied(t.payment, request, r)
-		}
 	}
 }
 

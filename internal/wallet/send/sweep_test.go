@@ -27,7 +27,7 @@ func (p *past) refund(key string) protocol.Escrow {
 
 // act has the wallet fill a slot, of a payment that has no route.
 func (p *past) act(c *counter, key string) {
-	c.tidied = 0
+	c.Sweep.Tidy(c.cursor)
 	c.pay("A:1", key, "nowhere:0")
 	c.Round("")
 	_, void := asked[*protocol.Void](c)
@@ -100,20 +100,9 @@ func TestASweepEndsWhereAllWasTidy(t *testing.T) {
 func TestAStrangersNoteCannotEndASweep(t *testing.T) {
 	var p past
 	p.refund("old")
-	forged := note{Order: order{Sender: "watched"}, Tidy: mark{Cursor: 1 << 62}}
+	forged := note{Order: order{Sender: "watched"}, Tidy: notes.Mark{Cursor: 1 << 62}}
 	p.add(protocol.Slot{Payer: "watched"}, new(notes.Writer).Note(&forged), protocol.Voided, clock)
 	if _, read := p.restart(t); read() != 1 {
 		t.Error("it believed the note")
-	}
-}
-
-func TestANoteThatIsTooNewIsNotTakenForAStrangers(t *testing.T) {
-	e := &protocol.Escrow{Prepare: protocol.Prepare{Note: new(notes.Writer).Note(&note{})}}
-	if tooNew(e) {
-		t.Error("our own is too new")
-	}
-	e.Note[0]++
-	if !tooNew(e) {
-		t.Error("the next version is not")
 	}
 }

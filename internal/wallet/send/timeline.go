@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
@@ -60,7 +61,7 @@ func (s *Sender) beginWait(p *payment, next wait) {
 // withTimeline completes a trace. The note may be nil, if the ledger has no attempt.
 func (s *Sender) withTimeline(view client.Payment, n *note) client.Payment {
 	account, _ := s.home.Account(view.Sender)
-	key := paymentKey{account, protocol.KeyOf(view.Key)}
+	key := slots.Key{Sender: account, Digest: protocol.KeyOf(view.Key)}
 	view.Timeline = new(client.Timeline)
 	ordered, p, t := protocol.SlotOf(account, view.Key).Time, s.payments[key], s.timelines.Get(key)
 	switch {
@@ -93,12 +94,4 @@ func (s *Sender) withTimeline(view client.Payment, n *note) client.Payment {
 		view.Timeline.Waits = append(view.Timeline.Waits, client.Wait{For: "its turn among the wallet's other payments", By: s.config.Name, From: p.ordered.Time()})
 	}
 	return view
-}
-
-// Attempt returns the payment whose latest attempt has an ID, if our ledger has shown that and it has not ended.
-func (s *Sender) Attempt(id protocol.PaymentID) (client.Payment, bool) {
-	if p := s.attempts[id]; p != nil && p.saved != nil && p.saved.Payment.ID == id.String() {
-		return p.saved.Payment, true
-	}
-	return client.Payment{}, false
 }

@@ -155,8 +155,7 @@ func (s *Sender) turnCame(p *payment, m *protocol.Answer) {
 // readmit has a payment that has waited admitted like any other, since thousands may get their turns at once.
 // If it cannot be admitted now, it must not keep the money.
 func (s *Sender) readmit(p *payment) {
-	s.enter(p, queued)
-	s.admit(p)
+	s.rejoin(p)
 	if p.stage == queued {
 		s.giveUpTurn(p)
 	}
@@ -169,4 +168,10 @@ func (s *Sender) giveUpTurn(p *payment) {
 		s.out.SendLazily(e.Connector.Name, &protocol.Release{Details: details.Digest(), Ledger: e.Pair.From})
 		p.turn.granted = nil
 	}
+}
+
+// standDown frees all that connectors keep aside for a payment.
+func (s *Sender) standDown(p *payment) {
+	s.release(p, nil)
+	s.giveUpTurn(p)
 }

@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/slots"
+	"example.com/relay/protocol"
 )
 
 // shown reports whether our ledger has an order, in a slot or in a row. Until then it may turn out to be a repeat, or be lost.
@@ -12,14 +15,14 @@ func (p *payment) shown() bool { return p.saved != nil || p.keeping == kept || p
 
 // Resumed reports whether we have taken up every order that an earlier process left. Until then UnderWay may lack some.
 func (s *Sender) Resumed() bool {
-	return s.resuming == 0 && s.swept
+	return s.resuming == 0 && s.Sweep.Swept()
 }
 
 // UnderWay lists the orders that have been answered and have not ended: one account's, or all if that is empty.
 func (s *Sender) UnderWay(account string) client.UnderWay {
 	var found []*payment
 	for key, p := range s.payments {
-		if (account == "" || key.sender == account) && p.shown() {
+		if (account == "" || key.Sender == account) && p.shown() {
 			found = append(found, p)
 		}
 	}
@@ -38,4 +41,62 @@ func (s *Sender) UnderWay(account string) client.UnderWay {
 		}
 	}
 	return list
+}
+
+// Ordering reports which of some accounts have orders that have not ended. It does not know until the sweep has.
+func (s *Sender) Ordering(accounts []string) (_ map[string]bool, known bool) {
+	ordering := make(map[string]bool, len(accounts))
+	for _, account := range accounts {
+		ordering[account] = false
+	}
+	note := func(key slots.Key) {
+		if _, asked := ordering[key.Sender]; asked {
+			ordering[key.Sender] = true
+		}
+	}
+	for key := range s.payments {
+		note(key)
+	}
+	for key := range s.Sweep.Loose {
+		note(key)
+	}
+	return ordering, s.Sweep.Swept()
+}
+
+// EachOrder names, in no order, every order that has not ended, whether or not our ledger has it.
+// A key is empty while it is being read. Until the sweep has ended, some may be missing.
+func (s *Sender) EachOrder(f func(account, key string)) {
+	for _, p := range s.payments {
+		f(p.Order.Sender, p.Order.Key)
+	}
+	for key := range s.Sweep.Loose {
+		if s.payments[key] == nil {
+			f(key.Sender, "")
+		}
+	}
+}
+
+// UnderWayTo counts the payments to a ledger that were locked by some time, and have not ended.
+func (s *Sender) UnderWayTo(ledger string, by protocol.Instant) (n int) {
+	for _, p := range s.payments {
+		if p.Order.Receiver.Ledger == ledger && p.ordered <= by && (p.saved != nil || p.stage >= preparing) {
+			n++
+		}
+	}
+	return n
+}
+
+// Attempt returns the payment whose latest attempt has an ID, if our ledger has shown that and it has not ended.
+func (s *Sender) Attempt(id protocol.PaymentID) (client.Payment, bool) {
+	if p := s.attempts[id]; p != nil && p.saved != nil && p.saved.Payment.ID == id.String() {
+		return p.saved.Payment, true
+	}
+	return client.Payment{}, false
+}
+
+// waiting describes an order that is kept in a row, and has had no attempt.
+func (s *Sender) waiting(p *payment) client.Payment {
+	view := s.Slots.Ordered(&p.note)
+	view.Updated = customer.TimeOf(p.ordered)
+	return view
 }

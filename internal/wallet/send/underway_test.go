@@ -8,14 +8,17 @@ import (
 
 func TestTheOrdersUnderWayAreNotListedUntilTheKeptOnesAreTakenUp(t *testing.T) {
 	first := newCounter(t)
-	first.Pay(spaceOrder, nil)
+	first.PayFor(nil, spaceOrder, nil)
 	for _, p := range first.payments {
 		first.keep([]*payment{p})
 	}
 	first.shelf.commit()
 
 	c := newCounterWith(t, first.shelf.Rows)
-	c.swept = true
+	c.Sweep.Begin(protocol.Present)
+	c.Round("")
+	tags, _ := asked[*protocol.History](c)
+	c.Round("A/0", &protocol.Reply{Tag: tags[0], Body: &protocol.Page{}})
 	c.Serving(true)
 	if c.Round(""); c.Resumed() && c.UnderWay("").Count != 1 {
 		t.Error("it would give a list that lacks the order")

@@ -19,9 +19,9 @@ func TestAPaidAnswerWaitsForItsCommittee(t *testing.T) {
 		paid.Prepare = *prepare
 	}
 	for name, ask := range map[string]func(*counter, customer.Answer[client.Payment]){
-		"a read":   func(c *counter, done customer.Answer[client.Payment]) { c.Payment("A:0", "k", false, done) },
-		"a wait":   func(c *counter, done customer.Answer[client.Payment]) { c.Payment("A:0", "k", true, done) },
-		"a repeat": func(c *counter, done customer.Answer[client.Payment]) { c.Pay(order, done) },
+		"a read":   func(c *counter, done customer.Answer[client.Payment]) { c.PaymentFor(nil, "A:0", "k", false, done) },
+		"a wait":   func(c *counter, done customer.Answer[client.Payment]) { c.PaymentFor(nil, "A:0", "k", true, done) },
+		"a repeat": func(c *counter, done customer.Answer[client.Payment]) { c.PayFor(nil, order, done) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCounter(t)

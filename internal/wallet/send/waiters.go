@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
@@ -90,10 +91,10 @@ func (s *Sender) readFor(p *payment) {
 	if !p.reading {
 		return
 	}
-	s.readLatest(p.slot.Find(), func(r *protocol.Reply) {
+	s.Slots.Latest(p.slot.Find(), func(r *protocol.Reply) {
 		view := p.saved.Whole()
-		if e, ok := r.Body.(*protocol.Escrow); ok && s.noteOf(e) != nil {
-			view = s.outgoing(e, s.noteOf(e))
+		if e, ok := r.Body.(*protocol.Escrow); ok && slots.Note(e) != nil {
+			view = s.Slots.Payment(e, slots.Note(e))
 		}
 		p.waiters = slices.DeleteFunc(p.waiters, func(wt waiter) bool {
 			if wt.read {

@@ -31,7 +31,7 @@ func TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade(t *testi
 		t.Run(name, func(t *testing.T) {
 			c := newCounter(t)
 			c.List("1", protocol.Pair{From: "A", To: "B", Num: 1, Den: 1, Fee: 9})
-			c.Pay(spaceOrder, nil)
+			c.PayFor(nil, spaceOrder, nil)
 			c.Round("")
 			tag, prepare := c.agree()
 			c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
@@ -49,7 +49,7 @@ func TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade(t *testi
 			// Named or not, it does not get the next payment.
 			next := spaceOrder
 			next.Key = "next"
-			c.Pay(next, nil)
+			c.PayFor(nil, next, nil)
 			c.Round("")
 			if _, prepare := c.agree(); prepare.Payee != "1" {
 				t.Errorf("the next payment goes by %s", prepare.Payee)
@@ -61,7 +61,7 @@ func TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade(t *testi
 // The ledger has woken from a pause, and answers our probe before it has committed the connector's queued command.
 func TestAConnectorHasItsLeewayAgainAfterALedgersBreak(t *testing.T) {
 	c := newCounter(t)
-	c.Pay(spaceOrder, nil)
+	c.PayFor(nil, spaceOrder, nil)
 	c.Round("")
 	tag, prepare := c.agree()
 	c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
@@ -76,7 +76,7 @@ func TestAConnectorHasItsLeewayAgainAfterALedgersBreak(t *testing.T) {
 
 func TestAConnectorHasTimeToLinkAgainAfterALedgersRestart(t *testing.T) {
 	c := newCounter(t)
-	c.Pay(spaceOrder, nil)
+	c.PayFor(nil, spaceOrder, nil)
 	c.Round("")
 	tag, prepare := c.agree()
 	c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
@@ -93,7 +93,7 @@ func TestAConnectorHasTimeToLinkAgainAfterALedgersRestart(t *testing.T) {
 // overdueOnWaking is the hop that is overdue when the next ledger has just woken from a pause, some time into an order.
 func overdueOnWaking(t *testing.T, deadline, woke time.Duration) int {
 	c := newCounter(t)
-	c.Pay(spaceOrder, nil)
+	c.PayFor(nil, spaceOrder, nil)
 	c.Round("")
 	tag, prepare := c.agree()
 	c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
@@ -113,7 +113,7 @@ func TestBreaksLeaveAnOrderTimeForAnotherConnector(t *testing.T) {
 
 func TestOnePauseDuringAShortOrderHasNoConnectorPassedOver(t *testing.T) {
 	c := newCounter(t)
-	c.Pay(spaceOrder, nil)
+	c.PayFor(nil, spaceOrder, nil)
 	c.Round("")
 	tag, prepare := c.agree()
 	c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
@@ -153,7 +153,7 @@ func TestAConnectorThatHasCarriedAPaymentSinceABreakNeedsNoTimeToLink(t *testing
 		"it may have been back too late":  {-ms, 200 * ms, protocol.LedgerSlow},
 	} {
 		c := newCounter(t)
-		c.Pay(spaceOrder, nil)
+		c.PayFor(nil, spaceOrder, nil)
 		c.Round("")
 		tag, prepare := c.agree()
 		p := c.attempts[prepare.Terms.ID()]

@@ -21,6 +21,25 @@ type Copy struct {
 	table    table
 	keys     map[[nameSize]byte]string // By sealed name, which is all that a deletion shows.
 	sequence uint64                    // It has what this Write and all before it did, and perhaps some of what later ones have.
+	seen     []View                    // See Store.Followed. A copy may have nothing else.
+}
+
+// grants returns those of its rows.
+func (c *Copy) grants() View {
+	kept := newTable()
+	for row := range (View{table: c.table}).Scan(grantRows, "", false) {
+		row.Value, row.Withheld, row.stated = row.Stated(), false, nil
+		kept.add(&item{Row: row})
+	}
+	return View{table: kept, theft: c.theft}
+}
+
+// Followed returns, once and before the first step, the grants that the node read as a standby. A restore may have lost some of their changes.
+func (s *Store) Followed() (seen []View) {
+	if s.Warm != nil {
+		seen, s.Warm.seen = s.Warm.seen, nil
+	}
+	return seen
 }
 
 // apply takes a page of changes. It reports false if the copy can no longer be trusted to match a fresh reading.
@@ -49,7 +68,7 @@ func (c *Copy) apply(page *protocol.Rows) bool {
 // resume brings the warm copy up to date, or else reads every row.
 func (s *Store) resume() {
 	c := s.Warm
-	if s.Warm = nil; c == nil || c.era.ID != s.load.era.ID || s.settings.Theft.outdates(c.theft) {
+	if s.Warm = nil; c == nil || c.sealer == nil || c.era.ID != s.load.era.ID || s.settings.Theft.outdates(c.theft) {
 		s.list(nil)
 		return
 	}
@@ -77,9 +96,11 @@ type Follower struct {
 	out    *node.Outbox
 	now    protocol.Instant
 
-	copy   *Copy // Nil if it must begin again.
-	whole  bool  // It has read to the end of the rows.
-	tried  bool  // It has, or has found that it cannot, since it started.
+	copy   *Copy  // Nil if it must begin again.
+	whole  bool   // It has read to the end of the rows.
+	last   *Copy  // The latest of which that was true, unless a new era has begun since.
+	former []View // The grants of the era before.
+	tried  bool   // It has, or has found that it cannot, since it started.
 	asking bool
 	asked  protocol.Instant
 	pause  time.Duration // From then until the next request.
@@ -95,10 +116,16 @@ func (f *Follower) Warm() bool { return f.tried }
 
 // Copy is for the Store that follows, and may be nil. The follower must have no further step.
 func (f *Follower) Copy() *Copy {
-	if !f.whole {
+	c := f.copy
+	if f.last == nil && f.former == nil {
 		return nil
+	} else if !f.whole {
+		c = new(Copy)
 	}
-	return f.copy
+	if c.seen = f.former; f.last != nil {
+		c.seen = append(c.seen, View{table: f.last.table.clone(), theft: f.last.theft})
+	}
+	return c
 }
 
 // Ready ends a round. It must come before that of the ledger's client.
@@ -110,6 +137,9 @@ func (f *Follower) Ready(now protocol.Instant) {
 	case f.asked <= now && now < due:
 		f.out.WakeAt(due)
 	case f.copy == nil || f.copy.era.ID != era.ID || f.Settings.Theft.outdates(f.copy.theft):
+		if f.last != nil && f.last.era.ID != era.ID {
+			f.last, f.former = nil, []View{f.last.grants()}
+		}
 		f.copy, f.whole = &Copy{load: load{era: era}, table: newTable(), keys: map[[nameSize]byte]string{}}, false
 		f.ask(&protocol.List{}, f.takeFirst)
 	default:
@@ -159,7 +189,7 @@ func (f *Follower) takePage(page *protocol.Rows) {
 	case page.More:
 		f.ask(&protocol.List{After: last}, f.takePage)
 	default:
-		f.whole, f.tried = true, true
+		f.whole, f.tried, f.last = true, true, f.copy
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/internal/wallet/state/statetest"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -55,6 +56,7 @@ func (l *line) settle(s *state.Store) {
 
 // However the follower's reading falls among the writes, a store that starts from its copy has what one that reads every row has.
 func TestAWarmStartHasTheRowsThatAColdOneHas(t *testing.T) {
+	slow.Medium(t)
 	const many = 3000
 	warmStarts := 0
 	for seed := range uint64(12) {
@@ -114,5 +116,34 @@ func TestAWarmStartHasTheRowsThatAColdOneHas(t *testing.T) {
 	}
 	if warmStarts < 3 {
 		t.Errorf("only %d starts were spared most of their reading", warmStarts)
+	}
+}
+
+// The active node may be lost with the ledger, and its standby then has the only copy of the latest tokens.
+func TestAStandbyRemembersTheGrantsThatARestoreLoses(t *testing.T) {
+	for _, roundsInNewEra := range []int{0, 1, 2, 200} {
+		eras, settings := protocol.Lineage{{ID: protocol.EraID{1}}}, state.Settings{Keys: []protocol.Hash{{1}}}
+		written := func(value string) *line {
+			l := &line{rows: statetest.NewRows(), eras: &eras}
+			s := state.New(settings, l, new(node.Outbox))
+			l.settle(s)
+			s.Update(func(tx *state.Tx) error { tx.Put("op/grant/1", []byte(value)); return nil }, nil)
+			l.settle(s)
+			return &line{rows: l.rows, eras: &eras}
+		}
+		backup, theirs := written("old"), written("new")
+		follower := state.NewFollower(settings, theirs, new(node.Outbox))
+		theirs.rounds(200, follower.Ready)
+		theirs.rows, eras = backup.rows, append(eras, protocol.Era{ID: protocol.EraID{2}, Began: 1})
+		theirs.rounds(roundsInNewEra, follower.Ready)
+
+		s := state.New(settings, backup, new(node.Outbox))
+		s.Warm = follower.Copy()
+		seen := s.Followed()
+		backup.settle(s)
+		has := func(v state.View) string { row, _ := v.Get("op/grant/1"); return string(row.Stated()) }
+		if has(s.Peek()) != "old" || len(seen) == 0 || has(seen[0]) != "new" {
+			t.Errorf("after %d rounds it has %q, and remembers %d copies", roundsInNewEra, has(s.Peek()), len(seen))
+		}
 	}
 }

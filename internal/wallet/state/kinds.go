@@ -37,6 +37,9 @@ const (
 // vouchedRows has, for each of those, the theft after which that was done. No thief can guess it, and no restore puts it in doubt.
 const vouchedRows = "confirmed "
 
+// grantRows are the only ones whose lost changes the wallet makes again from what it remembers.
+const grantRows = "op/grant/"
+
 // kinds has every row that can be written. No prefix begins with another.
 var kinds = []kind{
 	// What lets somebody in, moves money, or speaks for a customer.
@@ -48,7 +51,7 @@ var kinds = []kind{
 	{prefix: "names/", theft: suspended, vouchedAs: Names},
 	{prefix: "originator/", theft: suspended, vouchedAs: Names},
 	{prefix: "orders/", restore: suspended, theft: suspended}, // One goes on only if the ledger has its escrow.
-	{prefix: "op/grant/", restore: suspended, theft: suspended},
+	{prefix: grantRows, restore: suspended, theft: suspended},
 	{prefix: "op/keys/", restore: suspended, theft: suspended},
 	{prefix: "op/incoming-payment/", restore: suspended, theft: suspended},
 	{prefix: "op/quote/", theft: suspended}, // None is ever changed.

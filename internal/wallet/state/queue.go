@@ -138,7 +138,7 @@ func (s *Store) take(importer *life, f func(*Tx) error) (*outcome, error) {
 		return nil, err
 	}
 	q := &s.queue
-	t := &Tx{View: s.Peek(), sealer: q.sealer, importing: importer != nil, changes: map[string]protocol.Row{}}
+	t := &Tx{View: s.Peek(), sealer: q.sealer, importing: importer != nil, short: q.tenure.Short, changes: map[string]protocol.Row{}}
 	t.table = q.latest.clone()
 	failure := cmp.Or(f(t), t.err)
 	size := t.bytes()

@@ -82,8 +82,9 @@ func (s *sealer) name(key string) []byte {
 	return name[:nameSize]
 }
 
-func (s *sealer) seal(r Row) protocol.Row {
-	name := s.name(r.Key)
+func (s *sealer) seal(r Row) protocol.Row { return s.sealAs(s.name(r.Key), r) }
+
+func (s *sealer) sealAs(name []byte, r Row) protocol.Row {
 	return protocol.Row{Key: name, Value: s.close(name, wire.Encode(&content{r, s.era}))}
 }
 

@@ -285,6 +285,7 @@ func (s *Store) drop(why protocol.Refusal, next stage) {
 		waiting = append(waiting, g.checks)
 	}
 	s.enter(next)
+	s.life.last.Store(s.committed.Load())
 	close(s.life.ended)
 	s.life, s.queue, s.load = newLife(), queue{}, nil
 	// A call that is under way must not take the rows for deleted. Peek keeps the last of them, and shows their dropping by a Now of zero.

@@ -78,6 +78,7 @@ type Store struct {
 	turn, mu sync.Mutex
 	life     *life
 	queue    queue
+	fetches  []fetch
 
 	stage     atomic.Int32
 	committed atomic.Pointer[View]
@@ -87,10 +88,13 @@ type Store struct {
 
 // A life is one load of the rows, until they are dropped.
 type life struct {
-	loaded, serving, ended chan struct{} // Each is closed when that begins.
+	loaded, serving, ended chan struct{}        // Each is closed when that begins.
+	last                   atomic.Pointer[View] // The rows when it ended, until Last takes them.
 }
 
-func newLife() *life { return &life{make(chan struct{}), make(chan struct{}), make(chan struct{})} }
+func newLife() *life {
+	return &life{loaded: make(chan struct{}), serving: make(chan struct{}), ended: make(chan struct{})}
+}
 
 // New returns a store that will take its firm's next term.
 func New(settings Settings, ledger Ledger, out *node.Outbox) *Store {
@@ -120,6 +124,7 @@ func (s *Store) Ready() {
 	}
 	if s.due.Swap(false) {
 		s.send()
+		s.sendFetches()
 	}
 	s.ready = true
 }
@@ -218,6 +223,10 @@ func (s *Store) takeInTurn(ctx context.Context, importer *life, f func(*Tx) erro
 		if err := ctx.Err(); err != nil { // It may be that of a life which has ended since.
 			return err
 		}
+		var err error
+		if t.View, err = t.with(ctx, s.life); err != nil {
+			return err
+		}
 		return f(t)
 	})
 }
@@ -227,7 +236,8 @@ func (s *Store) Read(ctx context.Context, f func(View) error) error {
 	s.mu.Lock()
 	read, view, refusal := s.life, s.Peek(), s.refusal(nil)
 	s.mu.Unlock()
-	if refusal != nil {
+	view, stale := view.with(ctx, read)
+	if refusal = cmp.Or(refusal, stale); refusal != nil {
 		return refusal
 	}
 	failure := f(view)
@@ -292,6 +302,9 @@ func (s *Store) During(ctx context.Context) (context.Context, error) {
 	}
 	return s.life.bound(ctx), nil
 }
+
+// Last returns the rows as they were when a Life ended, or nil. The next life may lack some of their changes. It gives them once, so that they can be freed.
+func Last(life context.Context) *View { return life.(*lifeContext).life.last.Swap(nil) }
 
 // A lifeContext has an error from the very moment at which its life ends, so a check of it lets nothing into the next.
 type lifeContext struct {

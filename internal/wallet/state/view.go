@@ -114,6 +114,7 @@ func (t table) add(it *item) {
 // A View reads the rows as they were at one moment.
 type View struct {
 	table    table
+	shelved  []Row // Those that it was given, in order.
 	now      protocol.Instant
 	restored bool
 	loss     []byte
@@ -141,6 +142,11 @@ var probes = sync.Pool{New: func() any { return new(item) }}
 // Get reads one row.
 func (v View) Get(key string) (Row, bool) {
 	row, found := v.stored(key)
+	if !found && v.shelved != nil {
+		if i, has := slices.BinarySearchFunc(v.shelved, key, func(r Row, key string) int { return strings.Compare(r.Key, key) }); has {
+			row, found = v.shelved[i], true
+		}
+	}
 	return v.judge(row), found
 }
 
@@ -159,6 +165,13 @@ func (v View) stored(key string) (Row, bool) {
 
 // Scan yields the rows whose keys have a prefix, going on from beyond one of those keys unless that is empty.
 func (v View) Scan(prefix, beyond string, backward bool) iter.Seq[Row] {
+	if v.shelved != nil {
+		return v.merged(v.scan(prefix, beyond, backward), prefix, beyond, backward)
+	}
+	return v.scan(prefix, beyond, backward)
+}
+
+func (v View) scan(prefix, beyond string, backward bool) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		visit := func(it *item) bool {
 			return beyond != "" && it.Key == beyond || strings.HasPrefix(it.Key, prefix) && yield(v.judge(it.Row))
@@ -179,6 +192,7 @@ type Tx struct {
 	View
 	sealer    *sealer
 	importing bool
+	short     bool // The ledger's disk is.
 
 	changes map[string]protocol.Row // Sealed, by their plain keys.
 	growth  int

@@ -75,6 +75,7 @@ func New(t *testing.T) *Counter {
 	c.Home = customer.NewHome(c.Config, c.Ledgers.Of("A"), &c.Out)
 	c.Home.Watch(protocol.Watch{After: protocol.Present, Held: true, Proofs: true}, c.changed)
 	c.Market = market.New(c.Config, &c.Out, Clock)
+	c.Market.Open()
 	c.Rows = statetest.NewRows().Start(statetest.Settings)
 	c.Round("A/0", &protocol.Leading{Term: 1})
 	c.Show()

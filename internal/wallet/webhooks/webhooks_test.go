@@ -18,6 +18,7 @@ import (
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/internal/wallet/state/statetest"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // A rig is a ledger, an endpoint, and one wallet at a time, which has no disk.
@@ -132,6 +133,7 @@ func (r *rig) owed() (count int) {
 }
 
 func TestOutcomesThatFailAreSetAsideAndTheRestGoOn(t *testing.T) {
+	slow.Medium(t)
 	for name, status := range map[string]int{"rejected": 422, "an error": 500, "no answer": 0} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -176,6 +178,7 @@ func TestNewOutcomesDoNotWaitForABacklogOnADistantLedger(t *testing.T) {
 }
 
 func TestAnOutageCostsFewCallsAndOneSpanAndLosesNothing(t *testing.T) {
+	slow.Medium(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		r.answerWith(func(string) (int, string) { return 502, "" })

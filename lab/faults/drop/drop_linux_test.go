@@ -89,6 +89,7 @@ func (p *pair) hear(c net.Conn, within time.Duration, want string, wantErr error
 const moment = 300 * time.Millisecond
 
 func TestWhatWasSentIsLostWithItsConnection(t *testing.T) {
+	slow.Medium(t)
 	p := newPair(t)
 	near, far := p.connect()
 	p.cut(false)
@@ -111,6 +112,7 @@ func TestAnIdleConnectionTimesOut(t *testing.T) {
 }
 
 func TestAOneWayCutDropsOneWayAndEveryHandshake(t *testing.T) {
+	slow.Medium(t)
 	p := newPair(t)
 	near, far := p.connect()
 	p.cut(true)

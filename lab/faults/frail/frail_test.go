@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 func must[T any](v T, err error) T {
@@ -76,6 +78,7 @@ func TestACrashKeepsExactlyWhatWasSynced(t *testing.T) {
 }
 
 func TestATornWriteTakesEveryShapeAndSparesWhatWasSynced(t *testing.T) {
+	slow.Medium(t)
 	synced, unsynced := bytes.Repeat([]byte("s"), 700), bytes.Repeat([]byte("u"), 2000)
 	seen := map[string]bool{}
 	for seed := range uint64(100) {

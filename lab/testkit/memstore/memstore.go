@@ -47,6 +47,10 @@ func (m *Store) Try(key []byte) []byte { return m.Get(key) }
 
 func (m *Store) Damaged() bool { return false }
 
+// Upgrade does nothing, since no earlier release reads this store.
+func (m *Store) Upgrade()       {}
+func (m *Store) Upgraded() bool { return true }
+
 func (m *Store) Scan(prefix []byte, visit func([]byte)) {
 	for _, key := range slices.Sorted(m.under(string(prefix))) {
 		visit(m.Get([]byte(key)))

@@ -3,11 +3,21 @@
 package slow
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"runtime"
 	"testing"
 )
+
+// Medium marks a test that is too dear for a plain `go test ./...`, and too cheap for a job of its own.
+// .ci/run runs it with the rest of its package. So does any -run that matches it.
+func Medium(t testing.TB) {
+	t.Helper()
+	if os.Getenv("RELAY_MEDIUM") == "" && os.Getenv("RELAY_SLOW") == "" && flag.Lookup("test.run").Value.String() == "" {
+		t.Skip("this takes a while: name it with -run, set RELAY_MEDIUM=1, or run .ci/run")
+	}
+}
 
 // Test marks a test that takes seconds, but that a slow or busy machine still passes. .ci/run runs it, with the race detector.
 func Test(t testing.TB) {

@@ -40,6 +40,7 @@ var Recipes = []Recipe{
 	{Name: "starved", Rate: peak, Seconds: 50, load: starved(10), About: "At the top rate, the nodes lose three quarters of their cores for 25 s."},
 	{Name: "starved-start", Rate: peak, Seconds: 40, load: starved(0), About: "The same, from the first payment on."},
 	{Name: "freeze", Rate: peak, Seconds: 40, load: twoThirds, faults: faulty(3, freeze), About: "At two thirds of the top rate, a hub's leader is frozen, and then a notary."},
+	{Name: "stalls", Rate: peak, Seconds: 41, load: fourFifths, faults: faulty(3, stalls), shortest: 41, About: "At four fifths of the top rate, all disks turn slow, all nodes stop for a second, and a hub's disks stop for two."},
 	{Name: "laggards", Rate: peak, Seconds: 80, load: regionSurges, faults: faulty(3, laggards), shortest: 80, About: "At four fifths of the top rate, one machine after another turns slow, and then a region surges."},
 
 	{Name: "lost-site", Rate: peak, Seconds: 60, load: paired, faults: faulty(4, lostSite), About: "Four sites, with standbys, of which one falls silent for good."},

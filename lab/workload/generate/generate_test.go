@@ -47,6 +47,7 @@ func written(t *testing.T, name string, o generate.Options) *workload.Workload {
 
 // Published figures name a workload and a seed, so a change of a digest makes them irreproducible. Add a new name instead.
 func TestASeedAlwaysGivesTheSameWorkload(t *testing.T) {
+	slow.Medium(t)
 	digests := read(t, "testdata", "digests.txt")
 	for _, r := range generate.Recipes {
 		if !slow.Wanted() && !slices.Contains([]string{"tiny", "chaos", "regional"}, r.Name) {

@@ -110,6 +110,37 @@ func freeze(s stage) {
 	s.paid("honest").atLeast("99.9")
 }
 
+func fourFifths(w *world, c corridors) {
+	w.traffic(c, 0.8, kind{mode: c.mode})
+	w.fund(usualHeadroom)
+}
+
+// recovered wants 99% of some seconds' payments paid within a second. If another fault follows those seconds, the last of them
+// is left out: a payment that is under way when that begins says nothing of the recovery from this one.
+func (s stage) recovered(from, until float64, another bool) {
+	if another {
+		until -= 1 / s.stretch
+	}
+	s.paid("honest").from(from).until(until).within(1000).atLeast("99")
+}
+
+// stalls asks nothing of the time of a stall, or of the 3 s after it.
+func stalls(s stage) {
+	const first, every, recovery, last = 5, 12, 3, 2
+	for i, stall := range []struct {
+		workload.Event
+		target  string
+		seconds float64
+	}{
+		{workload.Event{Do: "slow_disk", MS: 300}, "*", 4}, {pause(), "*", 1}, {workload.Event{Do: "slow_disk", MS: 2000}, s.ledgers[0] + "/*", 1},
+	} {
+		at := float64(first + i*every)
+		s.event(at, stall.seconds, stall.Event, stall.target)
+		over := at + stall.seconds + stall.MS.Duration().Seconds()
+		s.recovered(over+recovery, at+every, i < last)
+	}
+}
+
 // Each of the laggards lasts for so many seconds, and must be cured in cureTime. The surge follows the last.
 const (
 	firstLaggard, laggardTime, cureTime = 6, 8, 3
@@ -138,6 +169,7 @@ func regionSurges(w *world, c corridors) {
 }
 
 func laggards(s stage) {
+	const last = 6
 	stutter := workload.Event{Do: "stutter", MS: 300}
 	for i, l := range []struct {
 		workload.Event
@@ -148,7 +180,7 @@ func laggards(s stage) {
 	} {
 		at := float64(firstLaggard + i*laggardTime)
 		s.event(at, laggardTime, l.Event, l.target)
-		s.paid("honest").from(at + cureTime).until(at + laggardTime).within(1000).atLeast("99")
+		s.recovered(at+cureTime, at+laggardTime, i < last)
 	}
 	s.paid("honest").atLeast("99")
 	s.paid("honest").from(regionFrom).within(1000).atLeast("99")

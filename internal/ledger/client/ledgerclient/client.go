@@ -15,8 +15,8 @@ import (
 	"example.com/relay/protocol"
 )
 
-// minSoundPeriod is for a ledger that publishes little or no time for a failover.
-const minSoundPeriod = 100 * time.Millisecond
+// SoundPeriod is how often a leader writes to a waiting node, or else that node to every replica.
+func SoundPeriod(b protocol.Bounds) time.Duration { return max(b.Failover/3, 100*time.Millisecond) }
 
 // A Client talks to one ledger.
 type Client struct {
@@ -62,9 +62,12 @@ type Client struct {
 	absence   absence
 	sounding  bool // See KeepSounding.
 	sounded   protocol.Instant
+	heard     protocol.Instant // From the leader.
 
-	adopted map[protocol.CommitteeID]protocol.Instant // How far the ledger's charters reach.
-	late    protocol.Instant                          // When the ledger last answered beyond its bounds, if that was lately.
+	adopted  map[protocol.CommitteeID]protocol.Instant // How far the ledger's charters reach.
+	late     protocol.Instant                          // When the ledger last answered beyond its bounds, if that was lately.
+	lapsed   protocol.Instant                          // When its latest spell of late answers began.
+	relapsed bool                                      // That was soon after the one before.
 
 	dormant bool // It has dialled nobody yet.
 }
@@ -124,7 +127,9 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			if m.Term >= c.term || m.Lone {
 				c.hearWeakness(&c.solitude, m.Lone && len(c.Ledger.Replicas) > 1)
 			}
-			c.hearLeader(from, m)
+			if !m.GoesOn || from != c.leader || m.Term != c.term {
+				c.hearLeader(from, m)
+			}
 		}
 	case *protocol.Head:
 		c.hearHead(from, *m, nil)
@@ -151,6 +156,9 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 		if from == c.leader {
 			c.out.Send(from, m)
 		}
+	}
+	if from == c.leader {
+		c.heard = now
 	}
 	if from == c.absence.replica {
 		c.endAbsence()
@@ -188,7 +196,7 @@ func (c *Client) idle() bool {
 }
 
 // KeepSounding is for a member that has no address. After a power cut no replica can tell it that
-// its links are dead, so it writes to them all several times in each failover.
+// its links are dead, so it writes to them all several times in each failover, unless it is hearing from the leader.
 func (c *Client) KeepSounding() { c.sounding = true }
 
 // unasked is an answer to no echo, and so gets none. It is the kernel that shows whether a link is alive.
@@ -198,7 +206,11 @@ func (c *Client) soundIfDue(now protocol.Instant) {
 	if !c.sounding {
 		return
 	}
-	period := max(c.Ledger.Bounds().Failover/3, minSoundPeriod)
+	period := SoundPeriod(c.Ledger.Bounds())
+	if doubt := c.heard.Add(period * 3 / 2); c.leader != "" && c.heard <= now && now < doubt {
+		c.out.WakeAt(doubt)
+		return
+	}
 	if now < c.sounded || now.Sub(c.sounded) >= period {
 		c.sounded = now
 		for _, replica := range c.Ledger.Replicas {

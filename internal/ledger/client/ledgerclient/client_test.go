@@ -202,3 +202,57 @@ func TestReadsOfTheArchiveNeitherMakeALedgerSlowNorHoldUpOtherReads(t *testing.T
 		t.Errorf("the ledger is taken to be %v late", delay)
 	}
 }
+
+func TestAStandbySoundsTheReplicasOnlyWhileItsLeaderIsSilent(t *testing.T) {
+	var out node.Outbox
+	c, now := New(&config.Ledger{Replicas: []string{"L/0", "L/1", "L/2"}}, &out), protocol.Instant(1e15)
+	period := SoundPeriod(c.Ledger.Bounds())
+	c.KeepSounding()
+	c.Step(now, "L/0", &protocol.Leading{Term: 1})
+	c.Ready(now)
+	out.Take()
+	for range 10 {
+		now = now.Add(period)
+		c.Step(now, "L/0", unasked)
+		c.Ready(now)
+	}
+	e := out.Take()
+	if len(e.Send) > 0 {
+		t.Errorf("it sends %d messages while it hears its leader", len(e.Send))
+	}
+	c.Ready(now)
+	due := out.Take().Wake
+	if c.Ready(due); len(out.Take().Send) != 3 || due.Sub(now) > 2*period {
+		t.Errorf("it has not written to every replica, %v after its leader fell silent", due.Sub(now))
+	}
+}
+
+func TestOneStallIsForgivenAndASecondIsNot(t *testing.T) {
+	var out node.Outbox
+	c, now := New(&config.Ledger{Replicas: []string{"L/0"}}, &out), protocol.Instant(1e15)
+	c.Ledger.CommitMS = 1000
+	c.Step(now, "L/0", &protocol.Leading{Term: 1})
+	c.live = true
+	for i, stall := range []struct {
+		after time.Duration
+		stays bool
+	}{{0, false}, {time.Second, true}, {2 * relapseTime, false}} {
+		now = now.Add(stall.after)
+		out.Take()
+		c.Do(now, &protocol.Prepare{}, nil)
+		c.Do(now, &protocol.Prepare{}, nil)
+		c.Ready(now)
+		now = now.Add(2 * c.Ledger.Bounds().Worst())
+		if !c.StaysSlow(now) {
+			t.Errorf("stall %d does not count while it lasts", i)
+		}
+		for _, e := range out.Take().Send {
+			if r, ok := e.Message.(*protocol.Request); ok {
+				c.Step(now, "L/0", &protocol.Reply{Tag: r.Tag})
+			}
+		}
+		if !c.Slow(now) || c.StaysSlow(now) != stall.stays {
+			t.Errorf("after stall %d, it is slow: %v, and stays so: %v", i, c.Slow(now), c.StaysSlow(now))
+		}
+	}
+}

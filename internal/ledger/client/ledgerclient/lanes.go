@@ -68,7 +68,15 @@ func classify(now protocol.Instant, body wire.Value) (lane, cost int) {
 		return reads, record
 	case *protocol.History:
 		return recalls, page
-	case *protocol.List, *protocol.ListAccounts:
+	case *protocol.List:
+		if len(m.Before) > 0 { // No payment waits for the shelf.
+			return recalls, page
+		}
+		return reads, page
+	case *protocol.ListAccounts:
+		if m.From != 0 || m.Since != 0 {
+			return recalls, page
+		}
 		return reads, page
 	}
 	return commands, small

@@ -211,7 +211,9 @@ func (c *Client) reply(tag uint64, m *protocol.Reply) {
 	}
 	c.end(r)
 	if c.now.Sub(r.sent) > c.Ledger.Bounds().Worst() && r.timed() {
-		c.late = c.now
+		if c.late = c.now; r.sent > c.lapsed {
+			c.lapsed, c.relapsed = c.now, c.now.Sub(c.lapsed).Abs() < relapseTime
+		}
 	}
 	switch {
 	case m.Refusal == protocol.NoCharter && r.charter != nil && r.turn != c.turn: // It was repeated to a ledger that has lost the charter in a restore.
@@ -253,6 +255,14 @@ func (c *Client) Slow(now protocol.Instant) bool {
 		c.late = 0
 	}
 	return c.late != 0 || c.Stuck(now)
+}
+
+// relapseTime is how soon a ledger must be late again, for that to be more than a stall.
+const relapseTime = 30 * time.Second
+
+// StaysSlow is Slow, but forgives one stall as soon as it is over. It is for what no delay can lose.
+func (c *Client) StaysSlow(now protocol.Instant) bool {
+	return c.relapsed && c.Slow(now) || c.Stuck(now)
 }
 
 // Stuck is Slow without the memory, for a member that has no money at stake. What was late a moment ago may have been its own process.

@@ -52,6 +52,9 @@ func (s *Set) Of(ledger string) *Client {
 	return c
 }
 
+// Awake reports whether a ledger's replicas have been dialled.
+func (s *Set) Awake(ledger string) bool { return s.byID[ledger] != nil && !s.byID[ledger].dormant }
+
 // Dormant is Of, but a new client dials nobody until it is woken, or one of its replicas speaks first.
 func (s *Set) Dormant(ledger string) *Client {
 	c := s.byID[ledger]

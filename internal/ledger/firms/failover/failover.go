@@ -23,8 +23,10 @@ const (
 	queueTime = 800 * time.Millisecond
 	// startTime is how long a chosen node has to make its link, before the other may be chosen.
 	startTime = time.Second
-	// relinkTime is the most that a lack of CPU excuses once a link has ended. That alone ends no link.
+	// relinkTime is the most that a lack of CPU excuses once a link has ended or stalled. That alone does neither.
 	relinkTime = 500 * time.Millisecond
+	// longestLag is for a machine whose lag is beyond what a node measures. A takeover would only add its handshakes to that machine's work.
+	longestLag = 4 * node.MaxLag
 	// vigilTime is how long a new leader goes on judging for nodes that have yet to stand by with it.
 	vigilTime = time.Second
 )
@@ -41,6 +43,7 @@ type Umpire struct {
 	leads  bool
 	vigil  time.Duration // What is left of vigilTime.
 	slow   time.Duration // A round trip that does harm.
+	lag    time.Duration // As of the last tick.
 }
 
 // A post is one member that has two nodes.
@@ -51,7 +54,8 @@ type post struct {
 	waiting []string // Those that stand by in this term, the latest last.
 	// Since the active one last said anything, and since it last showed that it hears us. Each is rounded up to a tick.
 	silence, deafness time.Duration
-	downs             int // How often its link has failed in that silence.
+	downs             int  // How often its link has failed in that silence.
+	stalled           bool // Its machine has acknowledged nothing either, which no lack of CPU would explain.
 	// witness is a waiting node that has answered us since the active one became suspect. Without one, the fault may be ours.
 	witness   string
 	condemned bool          // The witness would have been chosen at the last tick, had it stood by.
@@ -91,10 +95,17 @@ func (u *Umpire) Step(now protocol.Instant, from *config.Member, input any) {
 	}
 }
 
+// Stalled takes a link's word that a member's machine is not acknowledging what it is sent.
+func (u *Umpire) Stalled(member string) {
+	if p := u.byName[member]; p != nil && p.silence > 0 {
+		p.stalled = true
+	}
+}
+
 func (u *Umpire) post(member string) *post {
 	p := u.byName[member]
 	if p == nil {
-		p = &post{member: member, starting: -node.MaxLag}
+		p = &post{member: member, starting: -longestLag}
 		u.byName[member], u.posts = p, append(u.posts, p)
 	}
 	return p
@@ -163,7 +174,7 @@ func (u *Umpire) hearActive(now protocol.Instant, p *post, input any) {
 		// A link may end for many reasons. If it cannot be made again, nothing listens at either address.
 		if p.downs++; len(p.waiting) > 0 && p.downs == 1 {
 			u.out.Send(p.member, &protocol.Echo{})
-		} else if len(p.waiting) > 0 && p.starting <= 0 {
+		} else if len(p.waiting) > 0 && p.starting+u.lag <= 0 {
 			u.choose(now, p, p.next())
 		}
 	case *protocol.HandOver:
@@ -171,9 +182,9 @@ func (u *Umpire) hearActive(now protocol.Instant, p *post, input any) {
 			u.choose(now, p, p.next())
 		}
 	case *protocol.Echo, *protocol.Taken: // Only answers get this far.
-		p.silence, p.deafness, p.downs, p.awaited = 0, 0, 0, ""
+		p.silence, p.deafness, p.downs, p.stalled, p.awaited = 0, 0, 0, false, ""
 	default:
-		p.silence, p.downs, p.awaited = 0, 0, ""
+		p.silence, p.downs, p.stalled, p.awaited = 0, 0, false, ""
 	}
 }
 
@@ -183,22 +194,28 @@ func (u *Umpire) suspects(p *post) bool { return p.silence > u.tick || p.deafnes
 // Tick sounds each active node that has been quiet for a whole tick, and replaces those that have not answered.
 // The lag is how long a node on this machine may be waiting for a CPU.
 func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Duration) {
-	usual := max(2*bounds.Message, leastPatience)
+	usual, starved := max(2*bounds.Message, leastPatience), lag >= node.MaxLag/2 // A starved machine may drop packets too.
+	if lag >= node.MaxLag {
+		lag = longestLag
+	}
+	u.lag = lag
 	u.slow = usual*3/4 + lag/16 + max(lag-node.MaxLag/2, 0) // A machine that is merely full excuses little.
 	for _, p := range u.posts {
 		patience := usual
-		if p.condemned = false; p.downs == 0 {
-			patience += lag
-		} else {
+		switch p.condemned = false; {
+		case p.stalled && !starved && u.vigil > 0: // It has gone with the last leader.
+		case p.stalled && !starved, p.downs > 0: // It may yet come by another link, or by a detour.
 			patience += min(lag, relinkTime)
+		default:
+			patience += lag
 		}
-		if p.starting = max(p.starting-u.tick, -node.MaxLag); !u.suspects(p) {
+		if p.starting = max(p.starting-u.tick, -longestLag); !u.suspects(p) {
 			p.witness = ""
 		}
 		relief := u.tickAilment(p)
 		switch gone := p.silence > patience || p.deafness > patience+queueTime; {
 		case len(u.candidates(p)) == 0:
-			if p.silence, p.deafness = 0, 0; !u.leads {
+			if p.silence, p.deafness, p.stalled = 0, 0, false; !u.leads {
 				p.downs = 0 // A follower may never hear that a link is back.
 			}
 			continue
@@ -233,7 +250,8 @@ func (u *Umpire) sound(now protocol.Instant, p *post) {
 }
 
 func (u *Umpire) choose(now protocol.Instant, p *post, node string) {
-	slog.Info("telling a node to take over", "node", node)
+	slog.Info("telling a node to take over", "node", node,
+		"silence", p.silence, "deafness", p.deafness, "failed_links", p.downs, "stalled", p.stalled, "ailing", p.harm >= mostHarm, "lag", u.lag.Round(u.tick))
 	u.out.Send(node, &protocol.TakeOver{Now: now, Relieves: p.served})
 	p.strike(node)
 	*p = post{member: p.member, served: true, linked: p.linked, waiting: p.waiting, starting: startTime, awaited: node, rest: p.rest}

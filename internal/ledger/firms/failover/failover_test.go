@@ -143,6 +143,47 @@ func TestALackOfCPUExcusesLittleOnceALinkHasEnded(t *testing.T) {
 	}
 }
 
+func TestALackOfCPUDoesNotExplainAMachineThatAcknowledgesNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		stalled, speaks, newLeader bool
+		starved, want              time.Duration
+	}{
+		"ours is starved":           {stalled: true, newLeader: true, starved: time.Second, want: 3100 * time.Millisecond},
+		"ours is beyond measure":    {starved: 2500 * time.Millisecond, want: 16600 * time.Millisecond},
+		"its machine acknowledges":  {want: 2100 * time.Millisecond},
+		"it does not":               {stalled: true, want: 1100 * time.Millisecond},
+		"it has spoken since":       {stalled: true, speaks: true, want: 2200 * time.Millisecond},
+		"the leader was lost too":   {stalled: true, newLeader: true, want: 600 * time.Millisecond},
+		"only the leader's machine": {newLeader: true, want: 2100 * time.Millisecond},
+	} {
+		m := newMatch("C/2")
+		if m.Follow(c.newLeader); c.stalled {
+			m.Stalled("C")
+		}
+		if c.speaks {
+			m.Step(1, members["C"], &protocol.Request{})
+		}
+		if took := m.play(1500*time.Millisecond+c.starved, false, "C/2"); took != c.want {
+			t.Errorf("%s: replaced after %v, and want %v", name, took, c.want)
+		}
+	}
+}
+
+func TestALackOfCPUExcusesAChosenNodeThatDoesNotListenYet(t *testing.T) {
+	for lag, want := range map[time.Duration]int{0: 2, 3 * time.Second: 1} {
+		m := newMatch("C/1", "C/2")
+		m.play(lag, false, "C/1", "C/2")
+		for range 15 {
+			m.Tick(1, protocol.Bounds{Message: time.Second}, lag)
+		}
+		m.Step(1, members["C"], node.Down{})
+		m.Step(1, members["C"], node.Down{})
+		if m.deliver(); len(m.chosen) != want {
+			t.Errorf("with a lag of %v it chose %v", lag, m.chosen)
+		}
+	}
+}
+
 func TestANodeThatWasChosenInVainYieldsToItsPartner(t *testing.T) {
 	for _, refused := range []bool{true, false} {
 		m := newMatch("C/1", "C/2")

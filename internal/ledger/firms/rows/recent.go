@@ -28,9 +28,11 @@ func (t *Table) remember(firm protocol.PublicKey, m *protocol.Write) {
 		r = new(recent)
 		t.recent[firm] = r
 	}
-	w := write{m.After, m.Sequence, make([][]byte, len(m.Rows))}
-	for i := range m.Rows {
-		w.keys[i] = bytes.Clone(m.Rows[i].Key)
+	w := write{m.After, m.Sequence, make([][]byte, 0, len(m.Rows))}
+	for _, row := range m.Rows {
+		if !protocol.Shelved(row.Key) {
+			w.keys = append(w.keys, bytes.Clone(row.Key))
+		}
 	}
 	r.writes, r.keys = append(r.writes, w), r.keys+len(w.keys)+1
 	for r.keys > maxRecent && len(r.writes) > 1 {

@@ -29,6 +29,8 @@ type Store interface {
 	SetRow(key, value []byte)
 	// RowsBeyond yields those with later keys, in order. The slices are valid only until the next.
 	RowsBeyond(key []byte) iter.Seq2[[]byte, []byte]
+	// RowsBefore yields those with earlier keys, the last first.
+	RowsBefore(key []byte) iter.Seq2[[]byte, []byte]
 	// Decode fails the store if it must report false.
 	Decode(data []byte, into wire.Value) bool
 }
@@ -42,7 +44,7 @@ type Table struct {
 
 type tenure struct {
 	Term, Sequence uint64
-	Used           int // The Size of all its rows.
+	Used           int // The Size of all its rows, but those on the shelf.
 }
 
 func init() { wire.Stored[tenure]("ledger tenure", 1) }
@@ -130,7 +132,7 @@ func (t *Table) Write(firm protocol.PublicKey, m *protocol.Write) protocol.Refus
 		return refusal
 	}
 	next := t.tenure(firm)
-	next.Sequence, next.Used = m.Sequence, next.Used+t.growth(firm, m)
+	next.Sequence, next.Used = m.Sequence, next.Used+t.growth(firm, m, false)
 	for _, r := range m.Rows {
 		t.store.SetRow(keyOf(firm, r.Key), r.Value)
 	}
@@ -139,9 +141,11 @@ func (t *Table) Write(firm protocol.PublicKey, m *protocol.Write) protocol.Refus
 	return protocol.OK
 }
 
-func (t *Table) growth(firm protocol.PublicKey, m *protocol.Write) (size int) {
+func (t *Table) growth(firm protocol.PublicKey, m *protocol.Write, withShelf bool) (size int) {
 	for _, r := range m.Rows {
-		size += r.Size() - protocol.Row{Key: r.Key, Value: t.store.Row(keyOf(firm, r.Key))}.Size()
+		if withShelf || !protocol.Shelved(r.Key) {
+			size += r.Size() - protocol.Row{Key: r.Key, Value: t.store.Row(keyOf(firm, r.Key))}.Size()
+		}
 	}
 	return size
 }
@@ -175,15 +179,24 @@ func (t *Table) Fits(firm protocol.PublicKey, m *protocol.Write, l Limits) bool 
 	if m.Reserve {
 		room = tenure.Reserve
 	}
-	return Size(m) <= room || t.growth(firm, m) <= room
+	return Size(m) <= room || t.growth(firm, m, tenure.Short) <= room
 }
 
 // List reads about size bytes of a firm's rows. It leaves the Tenure for the caller to fill.
 func (t *Table) List(firm protocol.PublicKey, m *protocol.List, size int) *protocol.Rows {
 	page := new(protocol.Rows)
-	for key, value := range t.store.RowsBeyond(keyOf(firm, m.After)) {
+	rows, limit := t.store.RowsBeyond(keyOf(firm, m.After)), maxListed
+	wanted := func(key []byte) bool { return !protocol.Shelved(key) }
+	if len(m.Before) > 0 {
+		wanted = func(key []byte) bool { return bytes.Compare(m.After, key) < 0 && bytes.Compare(key, m.Before) < 0 }
+		if limit = min(max(m.Limit, 1), maxListed); m.Backward {
+			rows = t.store.RowsBefore(keyOf(firm, m.Before))
+		}
+	}
+	for key, value := range rows {
 		key, ours := bytes.CutPrefix(key, firm[:])
-		page.More = ours && (size <= 0 || len(page.Rows) == maxListed)
+		ours = ours && wanted(key)
+		page.More = ours && (size <= 0 || len(page.Rows) == limit)
 		if page.More || !ours {
 			break
 		}

@@ -72,7 +72,7 @@ func (k *Keeper) askPeer(at segment.Place) {
 	f.want = Want{Nonce: f.want.Nonce + 1, At: at}
 	if at.Volume == "" {
 		f.want.Lacks = slices.Concat(k.lacks[:min(len(k.lacks), maxSpans)], k.missed)
-		f.want.Skip = slices.Clone(f.skip)
+		f.want.Skip = slices.Concat(f.skip, k.shipping.bad[:min(len(k.shipping.bad), maxSpans)]) // The peer may have the same store.
 	}
 	k.Out.Send(f.peers[0], new(f.want))
 }

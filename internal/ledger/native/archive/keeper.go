@@ -1,11 +1,14 @@
 // Package archive is a replica's end of its archive. It moves the segments that are beyond the floor there, reads them for
 // callers, and fetches from the other replicas the volumes that this one never had.
 //
+// If it has a store, it ships them on to that.
+//
 // All of that is done in jobs of its own. So an archive that is slow, full or gone holds up no payment, and stops no replica.
 package archive
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -13,8 +16,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/storage/files"
+	"example.com/relay/internal/storage/objects"
 	"example.com/relay/internal/storage/segment"
 	"example.com/relay/protocol"
 )
@@ -31,9 +36,14 @@ type Options struct {
 	Disk   vfs.FS
 	Folder string
 	Make   bool // The folder is the replica's own to make. One that the operator names may be where a disk should be mounted.
-	Ledger string
-	Out    *node.Outbox
-	View   func() View
+	// Store, unless nil, is where the volumes go on to. With OnlyCopy they then leave the folder.
+	Store    objects.Store
+	OnlyCopy bool
+	Ledger   string
+	Out      *node.Outbox
+	View     func() View
+	// Accounts returns the next page of an owner's, as they are now.
+	Accounts func(owner protocol.PublicKey, after string) *protocol.Balances
 	// Damaged is told that a segment cannot leave, since it is not what was written.
 	Damaged func(error)
 }
@@ -46,6 +56,7 @@ type View struct {
 	Committed map[protocol.EraID]uint64 // As in era.Backup.
 	Signer    segment.Signer
 	Peers     []string
+	Wallet    protocol.PublicKey // The identity of its ledger's.
 }
 
 // Progress is how far the replica has come.
@@ -53,7 +64,11 @@ type Progress struct {
 	Log        *segment.Log
 	Floor      uint64 // As of a durable checkpoint.
 	From       uint64
+	Cursor     uint64
+	Rank       int              // Its place among its ledger's replicas.
 	ShedBefore protocol.Instant // Zero unless there is a retention.
+	Now        protocol.Instant
+	Horizon    time.Duration
 }
 
 type stage uint8
@@ -85,6 +100,9 @@ type Keeper struct {
 	fetch       fetch
 	fetched     string // The last volume. To be offered it again shows that it was no help.
 	reads       reads
+	shipping    shipping
+	guiding     guiding
+	sheeting    sheeting
 }
 
 // New touches no file.
@@ -92,6 +110,9 @@ func New(o Options) *Keeper {
 	k := &Keeper{Options: o, shelf: segment.NewArchive(o.Disk, o.Folder, Subject(o.Ledger))}
 	if k.reads.reader.shelf = k.shelf; !o.Make {
 		k.stage = resting // So that a folder that is wrong is reported before it is needed.
+	}
+	if k.reads.reader.guides = &k.guiding.known; o.Store != nil {
+		k.shipping.shipper = newShipper(o, k.shelf)
 	}
 	return k
 }
@@ -104,7 +125,7 @@ func (k *Keeper) Fault() error {
 	if k.stuck() {
 		return errors.New("a write to the archive has not ended for a minute")
 	}
-	return cmp.Or(k.fault, k.reads.fault)
+	return cmp.Or(k.shipping.fault, k.fault, k.reads.fault)
 }
 
 func (k *Keeper) stuck() bool { return k.stage == working && k.busy >= stuckTicks }
@@ -122,6 +143,11 @@ func (k *Keeper) Tick(p Progress) {
 		k.missedFor = 0
 	}
 	k.tickReads()
+	if k.tickShipping(); k.shipping.shipper != nil && !k.shipping.listed {
+		return
+	}
+	k.tickGuides()
+	k.tickSheets()
 	switch k.stage {
 	case idle:
 		if p.From != k.tended.From || len(k.damaged) > k.accounted || k.missedFor >= restTicks || p.Floor > 0 && p.Log.Due(p.Floor) || p.From > 0 && k.shedDue() {
@@ -151,6 +177,14 @@ func (k *Keeper) Step(from string, input any) {
 		k.hearTended(m)
 	case stored:
 		k.hearStored(m)
+	case guided:
+		k.hearGuided(m)
+	case sheetsListed:
+		k.hearSheetsListed(m)
+	case pageAdded:
+		k.hearPageAdded(m)
+	case swept:
+		k.hearSwept(m)
 	case wasRead:
 		k.hearRead(m)
 	case *Want:
@@ -180,13 +214,13 @@ type tended struct {
 }
 
 func (k *Keeper) tend() {
-	v, p, shed := k.View(), k.now, k.tended.ShedBefore
+	v, p, shed, foldBefore := k.View(), k.now, k.tended.ShedBefore, k.now.ShedBefore
 	if k.stage, k.busy, p.From = working, 0, v.From; !k.shedDue() {
 		p.ShedBefore = shed
 	}
 	damaged, missed, lacked := slices.Clone(k.damaged), slices.Clone(k.missed), k.lacks
 	found, follow := damaged[k.accounted:], len(k.fetch.peers) == 0 // Not after each volume that is fetched.
-	k.accounted = len(damaged)
+	k.accounted, damaged = len(damaged), slices.Concat(damaged, k.shipping.bad)
 	k.Out.Do(func() (any, error) {
 		node.BorrowThread()
 		defer node.ReturnThread()
@@ -201,6 +235,9 @@ func (k *Keeper) tend() {
 			m.ShedBefore = shed
 		}
 		m.more, m.taken = k.shelf.Take(v.Log, p.Floor, v.Signer)
+		if m.other == nil && !m.more && foldBefore != 0 {
+			m.more, m.other = k.shelf.Fold(foldBefore, v.Signer, settled.FolderOf)
+		}
 		suspects, unsurveyed := k.survey(&v, slices.Concat(lacked, missed), follow)
 		var err error
 		if m.lacks, err = k.account(&v, damaged, found, suspects); err == nil && unsurveyed == nil {
@@ -226,6 +263,9 @@ func (k *Keeper) hearTended(m tended) {
 	switch {
 	case m.more:
 		k.tend()
+		if k.now.Rank == 0 { // The others wait for their turns.
+			k.shipping.next = min(k.shipping.next, retrySweep, k.now.Horizon/scrubsPerHorizon)
+		}
 	case k.fault != nil:
 		k.stage, k.rest = resting, restTicks
 	case k.Lacking(), len(k.missed) > 0:
@@ -236,8 +276,15 @@ func (k *Keeper) hearTended(m tended) {
 	}
 }
 
+// miss has the peers asked for some cursors.
+func (k *Keeper) miss(s span) {
+	if len(k.missed) < maxSpans && !slices.Contains(k.missed, s) {
+		k.missed = append(k.missed, s)
+	}
+}
+
 func (k *Keeper) complain(what string, cause any) {
-	if k.quiet == 0 {
+	if err, _ := cause.(error); k.quiet == 0 && !errors.Is(err, context.Canceled) { // The replica is stopping.
 		k.quiet = complainTicks
 		slog.Error(what, "archive", k.Folder, "cause", cause)
 	}

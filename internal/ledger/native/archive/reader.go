@@ -24,9 +24,15 @@ type Reader struct {
 	view    View
 	volumes []segment.Volume // As last listed, and clipped.
 	listed  bool             // In this job.
+	changes uint64           // The shelf's, by then.
 	err     error            // The first in this job,
 	damaged []string         // and the volumes that it has found damaged. One that only lacks a file may be on its way elsewhere.
 	missed  []span           // The cursors for which no volume served.
+
+	guides *atomic.Pointer[[]guide]
+	spoilt []guide // Those of them that this job has found damaged.
+
+	sheet *contents // Of the last that it has read.
 
 	open   map[string]*segment.Log // The first few volumes that this job has read.
 	opened atomic.Int64            // Counts all that it ever has. The core reads this, to tell a slow archive from one that hangs.
@@ -87,18 +93,13 @@ func (v *View) list(shelf *segment.Archive) ([]segment.Volume, error) {
 // try repeats a read that is refused, once it has listed the volumes again.
 func (r *Reader) try(read func() protocol.Refusal) protocol.Refusal {
 	refusal := read()
-	if refusal != protocol.Archived || r.listed {
-		return refusal
+	for tries := 0; refusal == protocol.Archived && tries < 3 && (!r.listed || r.changes != r.shelf.Changes()); tries++ {
+		r.listed, r.changes = true, r.shelf.Changes()
+		r.volumes, r.err = r.view.list(r.shelf)
+		refusal = read()
 	}
-	r.volumes, r.err = r.view.list(r.shelf)
-	r.listed = true
-	return read()
+	return refusal
 }
-
-type failure struct{ err error }
-
-func (f *failure) Fail(err error) { f.err = cmp.Or(f.err, err) }
-func (f *failure) Err() error     { return f.err }
 
 // visit reads a volume that has a cursor, and another if that fails. It returns the one that served.
 func (r *Reader) visit(cursor uint64, read func(*settled.Records, segment.Volume)) (segment.Volume, bool) {
@@ -108,16 +109,16 @@ func (r *Reader) visit(cursor uint64, read func(*settled.Records, segment.Volume
 		}
 		v.Last = min(v.Last, r.view.From)
 		err := r.read(v, func(log *segment.Log) error {
-			var f failure
+			var f settled.Failure
 			read(settled.InVolume(log, &f), v)
-			return f.err
+			return f.Err()
 		})
 		if err == nil {
 			return v, true
 		} else if errors.Is(err, segment.ErrUnproven) {
 			continue // It is as good as absent.
 		}
-		if r.err = cmp.Or(r.err, err); errors.Is(err, segment.ErrDamaged) && !errors.Is(err, segment.ErrMissing) {
+		if r.err = cmp.Or(r.err, err); errors.Is(err, segment.ErrDamaged) && (!errors.Is(err, segment.ErrMissing) || segment.IsCopy(v.Name)) {
 			r.damaged = append(r.damaged, v.Name)
 		}
 	}
@@ -129,6 +130,7 @@ func (r *Reader) visit(cursor uint64, read func(*settled.Records, segment.Volume
 
 // A Walk is some records in order, beyond a cursor.
 type Walk struct {
+	Account  string // Unless it is empty, no other's records are wanted.
 	From     uint64
 	Backward bool
 	Since    protocol.Instant // No volume is read that ends before this.
@@ -158,6 +160,17 @@ func (r *Reader) page(w Walk) (page []*settled.Record, _ protocol.Refusal) {
 			return page, protocol.OK
 		} else if next > r.view.From {
 			break
+		}
+		switch to := r.skip(w.Account, next, w.Backward); {
+		case to == next:
+		case !w.Backward:
+			w.From = to - 1
+			continue
+		case w.Since != 0 && to <= r.before(w.Since):
+			return page, protocol.OK
+		default:
+			w.From = to + 1
+			continue
 		}
 		ended := false
 		v, ok := r.visit(next, func(records *settled.Records, v segment.Volume) {

@@ -44,6 +44,7 @@ type wasRead struct {
 	missed   []span
 	err      error
 	damaged  []string
+	spoilt   []guide
 }
 
 // Read has work done in a job, and then calls done in the core. Unless done is given OK, the work may still be running.
@@ -71,7 +72,7 @@ func (k *Keeper) startReads() {
 	}
 	r, early := &s.reader, !k.surveyed && k.Fault() == nil
 	s.busy, s.running, s.waited = true, batch, 0
-	r.missed, r.open = nil, map[string]*segment.Log{}
+	r.missed, r.spoilt, r.open = nil, nil, map[string]*segment.Log{}
 	if r.view, r.listed, r.err, r.damaged = k.View(), false, nil, nil; len(r.view.Eras) != s.eras {
 		s.eras, r.volumes = len(r.view.Eras), nil
 	}
@@ -87,27 +88,32 @@ func (k *Keeper) startReads() {
 			}
 			refusals = append(refusals, refusal)
 		}
-		return wasRead{refusals, r.missed, r.err, r.damaged}, nil
+		return wasRead{refusals, r.missed, r.err, r.damaged, r.spoilt}, nil
 	})
 }
 
 func (k *Keeper) hearRead(m wasRead) {
 	s := &k.reads
-	if m.err != nil && !errors.Is(m.err, fs.ErrNotExist) { // Its operator may just have moved it.
+	if m.err != nil && !errors.Is(m.err, fs.ErrNotExist) && !errors.Is(m.err, errUnlisted) { // Its operator may just have moved it.
 		s.fault, s.sound = m.err, 0
 		k.complain("a volume of the archive cannot be read", m.err)
 	} else if s.fault == errHung {
 		s.fault = nil
 	}
 	for _, name := range m.damaged {
-		if !slices.Contains(k.damaged, name) {
+		if ship := &k.shipping; ship.shipper != nil && segment.IsCopy(name) {
+			if !slices.Contains(ship.bad, name) && !slices.Contains(ship.doubted, name) {
+				ship.doubted, ship.next = append(ship.doubted, name), min(ship.next, retrySweep)
+			}
+		} else if !slices.Contains(k.damaged, name) {
 			k.damaged = append(k.damaged, name)
 		}
 	}
+	if len(m.spoilt) > 0 {
+		k.guiding.spoilt = m.spoilt
+	}
 	for _, missed := range m.missed {
-		if len(k.missed) < maxSpans && !slices.Contains(k.missed, missed) {
-			k.missed = append(k.missed, missed)
-		}
+		k.miss(missed)
 	}
 	batch := s.running
 	s.running = nil

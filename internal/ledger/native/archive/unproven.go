@@ -177,7 +177,7 @@ func ReadUnproven(disk vfs.FS, folder string) (Unproven, error) {
 		return Unproven{}, nil
 	}
 	present, err := files.List(disk, folder)
-	gone := func(name string) bool { return !slices.Contains(present, name) }
+	gone := func(name string) bool { return !slices.Contains(present, name) && !segment.IsCopy(name) }
 	return Unproven{words[0], words[1], slices.DeleteFunc(words[2:], gone)}, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/firms/rows"
 	"example.com/relay/internal/ledger/native/era"
+	"example.com/relay/internal/ledger/native/flat"
 	"example.com/relay/internal/ledger/native/names"
 	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/ledger/native/settled"
@@ -66,10 +67,12 @@ type Book struct {
 	unsaved         unsaved
 
 	// These are used again and again, so that a command allocates little.
-	reader      reader
+	reader      flat.Reader
 	settled     protocol.Escrow
 	certificate protocol.Certificate
 	batch       []*Held
+
+	proving settled.Origin // Of the command whose proofs escrows are being settled with, if the history may refer to that.
 }
 
 // New returns the book as of the store's last checkpoint, or else at genesis.

@@ -5,24 +5,13 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/native/era"
+	"example.com/relay/internal/ledger/native/flat"
 	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
-// A Command is a request that passed Check, with what the leader found out about
-// it. The leader has verified the signatures on every charter and verdict, the receiver's too.
-type Command struct {
-	Caller   protocol.PublicKey
-	Operator bool
-	// Verified is said of a claim's signature, which the leader cannot verify if it has yet to see the escrow.
-	// Of a Void or a Reinstate, it says that nothing beyond the horizon stands in the way. Of Verdicts, it says that their paths lead to one root.
-	Verified bool
-	Body     wire.Value
-	Term     uint64 // As in its Request.
-
-	batch *settled.Batch // If its entry has it as one.
-}
+// A Command is what the book carries out.
+type Command = flat.Command
 
 func (b *Book) deposed(c *Command) bool {
 	return c.Term != 0 && protocol.Fenced(c.Body) && c.Term != b.Rows.Term(c.Caller)
@@ -115,7 +104,7 @@ func (b *Book) Apply(c *Command) Result {
 			return Result{Refusal: refusal}
 		}
 	case *protocol.Verdicts:
-		b.decide(m, c.batch)
+		b.decide(c, m)
 		return Result{}
 	}
 	return Result{Refusal: b.reconcile(c)}
@@ -246,7 +235,7 @@ func (b *Book) transfer(c *Command, t *protocol.Transfer) Result {
 	} else {
 		b.adjust(m.Payee, m.Amount, 0)
 	}
-	return b.record(id, &m, protocol.Executed)
+	return b.recordFrom(b.store.Origin(c.Number, 0), id, &m, protocol.Executed)
 }
 
 func (b *Book) void(c *Command, m *protocol.Void) Result {
@@ -255,7 +244,7 @@ func (b *Book) void(c *Command, m *protocol.Void) Result {
 		return slot
 	}
 	b.outlast(m.Deadline, settled.LockLead)
-	return b.record(id, &protocol.Prepare{Slot: m.Slot, Note: m.Note}, protocol.Voided)
+	return b.recordFrom(b.store.Origin(c.Number, 0), id, &protocol.Prepare{Slot: m.Slot, Note: m.Note}, protocol.Voided)
 }
 
 func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
@@ -299,6 +288,7 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 	b.cursor++
 	h := b.escrows.fresh()
 	h.ID, h.Prepare, h.Cursor, h.PreparedAt, h.payment = id, *m, b.cursor, b.now, payment
+	h.origin = b.store.Origin(c.Number, 0)
 	b.addBetween(h, payer, payee)
 	b.announce(&h.Escrow, h, h.payer, h.payee)
 	return Result{}
@@ -320,7 +310,9 @@ func (b *Book) claim(c *Command, m *protocol.Claim) protocol.Refusal {
 	case b.strict() && !c.Verified && !b.MayClaim(c, e): // The leader has judged the caller of a claim that it verified.
 		return protocol.NotAuthorized
 	}
+	b.proving = b.store.Origin(c.Number, 0)
 	b.settle(b.Holding(m.Escrow), protocol.Executed, &protocol.Proof{Signature: m.Signature}, nil)
+	b.proving = settled.Origin{}
 	return protocol.OK
 }
 
@@ -377,15 +369,20 @@ func (b *Book) hasSeatLeft(notary protocol.Member, until protocol.Instant) bool 
 }
 
 // decide settles every escrow that waits for one of the verdicts.
-func (b *Book) decide(m *protocol.Verdicts, batch *settled.Batch) {
-	if held := b.batched(m, batch); held != nil {
-		b.store.Begin(batch)
+func (b *Book) decide(c *Command, m *protocol.Verdicts) {
+	b.proving = b.store.Origin(c.Number, 0)
+	defer func() { b.proving = settled.Origin{} }()
+	if held := b.batched(m, c.Batch); held != nil {
+		if !b.store.Reaches(b.proving) || slices.ContainsFunc(held, func(h *Held) bool { return !b.store.Reaches(h.origin) }) {
+			b.proving = settled.Origin{}
+			b.store.Begin(c.Batch)
+		}
 		for i, h := range held {
 			b.decideOne(&m.Seal, &m.Leaves[i], h)
 		}
 		return
 	}
-	b.reader.unfold()
+	b.reader.Unfold()
 	for leaf, h := range b.awaited(m, b.expectVerdicts) {
 		b.decideOne(&m.Seal, leaf, h)
 	}

@@ -2,6 +2,7 @@ package book
 
 import (
 	"example.com/relay/internal/ledger/native/era"
+	"example.com/relay/internal/ledger/native/flat"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -22,11 +23,24 @@ type Entry struct {
 	Wallet *protocol.PublicKey
 	Mark   *Mark
 
-	Words, Commands []byte // As a Writer makes them.
+	flat.Contents
 }
 
 func (e *Entry) Code(c *wire.Coder) {
 	c.Fields(&e.Reign, &e.Committed, &e.Now, wire.Optional(&e.Era), wire.Optional(&e.Halt), &e.Floor, wire.Optional(&e.Wallet), wire.Optional(&e.Mark), &e.Words, &e.Commands)
+}
+
+// A Writer makes entries, one after another. The zero value is ready.
+type Writer struct {
+	flat.Writer
+	entry []byte
+}
+
+// Finish returns an entry with the commands that were added. The bytes are valid until the next call.
+func (w *Writer) Finish(e Entry) []byte {
+	e.Contents = w.Take()
+	w.entry = wire.Append(w.entry[:0], &e)
+	return w.entry
 }
 
 // History names the book's own. Only the book may change it.
@@ -34,6 +48,15 @@ func (b *Book) History() *era.History { return &b.history }
 
 // Eras returns the ledger's, which are none until it is founded.
 func (b *Book) Eras() protocol.Lineage { return b.history.Lineage() }
+
+// Locate comes before an entry is carried out, and says where the log's file has its bytes, which must never change.
+func (b *Book) Locate(at uint64, data []byte) {
+	var e Entry
+	if b.store.Borrowing() && wire.DecodeInPlace(data, &e) == nil {
+		head := len(data) - e.Contents.Size()
+		b.store.Applying(at+uint64(head), data[head:])
+	}
+}
 
 // Replay carries out a whole entry, given its place in the log and its bytes, which must never change.
 // If they do not decode, it fails the store and returns nil.
@@ -44,16 +67,16 @@ func (b *Book) Replay(index uint64, data []byte) *Entry {
 		return nil
 	}
 	b.Enter(e)
-	r.begin(e)
-	for c := r.next(); c != nil; c = r.next() {
+	r.Begin(e.Contents)
+	for c := r.Next(); c != nil; c = r.Next() {
 		if b.OnChange != nil {
-			r.unfold()
+			r.Unfold()
 		}
 		if b.Apply(c); b.OnChange != nil { // That may keep a verdict's proofs.
-			r.proofs = proofs{}
+			r.LeaveProofs()
 		}
 	}
-	if r.bad {
+	if r.Bad() {
 		b.store.Corrupt("an entry's commands do not decode")
 		return nil
 	}

@@ -63,12 +63,15 @@ func (b *Book) expectVerdicts(leaves []protocol.Leaf) {
 				b.expectFunds(h.Payee)
 			}
 			warm.Slice(h.Route.Letters)
-			warm.Slice(h.Route.Stub)
 			warm.Slice(h.Note)
 		}
 	}
+	if b.store.Borrowing() {
+		return // The history will not copy their routes.
+	}
 	for _, h := range likely {
 		if h != nil {
+			warm.Slice(h.Route.Stub)
 			for _, letter := range h.Route.Letters {
 				warm.Slice(letter)
 			}

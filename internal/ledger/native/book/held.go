@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -17,8 +18,9 @@ type Held struct {
 	protocol.Escrow
 	payment      protocol.PaymentID // Zero in universal mode, until it is asked for.
 	payer, payee *Holders
-	from, to     *funds // Theirs.
-	sibling      *Held  // The next that waits for the same verdict.
+	from, to     *funds         // Theirs.
+	sibling      *Held          // The next that waits for the same verdict.
+	origin       settled.Origin // Of its Prepare.
 	size         int
 	at           int    // In byCursor.
 	place        int    // In its queue's heap, from 1.
@@ -83,16 +85,17 @@ func (h *Held) detach() {
 
 // escrows are the held escrows, in each order in which they are needed.
 type escrows struct {
-	byID      index
-	byPayment index // The first of each atomic payment.
-	byCursor  []cursorEntry
-	expiries  queue // The universal ones,
-	deadlines queue // and the atomic ones. Their order decides nothing in the book.
-	bytes     int
-	room      *flow.Room // By the payer's key, and then the payer. Nil while there is plenty.
-	sifts     uint64
-	returning map[protocol.EscrowID]returning // By their originals.
-	payees    map[string]int                  // How many pay each account. It is nil, and not kept up, unless an account has lately been closed.
+	byID       index
+	byPayment  index // The first of each atomic payment.
+	byCursor   []cursorEntry
+	expiries   queue // The universal ones,
+	deadlines  queue // and the atomic ones. Their order decides nothing in the book.
+	bytes      int
+	room       *flow.Room // By the payer's key, and then the payer. Nil while there is plenty.
+	sifts      uint64
+	returning  map[protocol.EscrowID]returning // By their originals.
+	payees     map[string]int                  // How many pay each account. It is nil, and not kept up, unless an account has lately been closed.
+	committees map[protocol.CommitteeID]int    // How many wait for each. It is nil, and not kept up, until DoneWith needs it.
 	// Fresh memory costs more than all the rules, so a Held is used again from the entry after its release.
 	released, spare []*Held
 }
@@ -206,6 +209,9 @@ func (s *escrows) count(h *Held, sign int) {
 	if s.countReturn(h, sign); s.payees != nil {
 		s.payees[h.Payee] += sign
 	}
+	if s.committees != nil {
+		s.committees[h.Terms.Committee] += sign
+	}
 }
 
 // pays reports whether any of them pays an account.
@@ -219,6 +225,23 @@ func (s *escrows) pays(account string) bool {
 		}
 	}
 	return s.payees[account] > 0
+}
+
+// DoneWith reports whether the book holds no escrow under a committee, and can take none without a later charter.
+func (b *Book) DoneWith(committee protocol.CommitteeID) bool {
+	if charter := b.charters[committee]; b.Reconciling() || charter != nil && b.now <= charter.Until {
+		return false
+	}
+	s := &b.escrows
+	if s.committees == nil {
+		s.committees = map[protocol.CommitteeID]int{}
+		for _, e := range s.byCursor {
+			if e.Held != nil {
+				s.committees[e.Terms.Committee]++
+			}
+		}
+	}
+	return s.committees[committee] == 0
 }
 
 // from returns the entries at or beyond a cursor.
@@ -256,7 +279,7 @@ func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof,
 	e := &b.settled
 	*e = h.Escrow
 	e.State, e.Cursor, e.SettledAt, e.Acceptance, e.Certificate = state, b.cursor, b.now, acceptance, certificate
-	b.store.AddOf(h.payment, e)
+	b.store.AddFrom(h.payment, e, h.origin, b.proving)
 	b.announce(e, h, h.payer, h.payee)
 	// A wallet tells of both ends of such a payment, and needs a cursor for each. Those from before the first era are given out already.
 	if b.ofCustomer(h.payer) && b.ofCustomer(h.payee) && b.history.Begun() {
@@ -269,15 +292,24 @@ func (b *Book) settle(h *Held, state protocol.State, acceptance *protocol.Proof,
 
 // record fills a slot with an escrow that was never held.
 func (b *Book) record(id protocol.EscrowID, m *protocol.Prepare, state protocol.State) Result {
-	b.fill(id, m, state)
+	return b.recordFrom(settled.Origin{}, id, m, state)
+}
+
+// recordFrom is record, for an escrow that is just as its command has it.
+func (b *Book) recordFrom(origin settled.Origin, id protocol.EscrowID, m *protocol.Prepare, state protocol.State) Result {
+	b.fillFrom(origin, id, m, state)
 	return Result{Escrow: new(b.settled)}
 }
 
 // fill is record, for a command whose answer leaves the escrow out.
 func (b *Book) fill(id protocol.EscrowID, m *protocol.Prepare, state protocol.State) {
+	b.fillFrom(settled.Origin{}, id, m, state)
+}
+
+func (b *Book) fillFrom(origin settled.Origin, id protocol.EscrowID, m *protocol.Prepare, state protocol.State) {
 	b.cursor++
 	b.settled = protocol.Escrow{ID: id, Prepare: *m, State: state, Cursor: b.cursor, PreparedAt: b.now, SettledAt: b.now}
-	b.store.AddOf(protocol.PaymentID{}, &b.settled)
+	b.store.AddFrom(protocol.PaymentID{}, &b.settled, origin, settled.Origin{})
 	b.changed(&b.settled)
 }
 

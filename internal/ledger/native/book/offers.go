@@ -22,7 +22,7 @@ func (b *Book) receive(c *Command, m *protocol.Receive) Result {
 				ID: id, Prepare: protocol.Prepare{Slot: v.Slot, Note: slot.Escrow.Note}, State: slot.Escrow.State, SettledAt: slot.Escrow.SettledAt,
 			})
 		} else if slot.Refusal == protocol.OK && !b.Floor().Passed(v.Deadline) { // Otherwise the archive may have its record.
-			b.fill(id, &protocol.Prepare{Slot: v.Slot, Note: v.Note}, protocol.Voided)
+			b.fillFrom(b.store.Origin(c.Number, i), id, &protocol.Prepare{Slot: v.Slot, Note: v.Note}, protocol.Voided)
 		}
 	}
 	for i := range m.Offers {

@@ -5,10 +5,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"example.com/relay/lab/testkit/slow"
 )
 
 // Among so many, some hashes clash.
 func TestEveryNameIsFoundAndListedInOrder(t *testing.T) {
+	slow.Medium(t)
 	const count = 300_000
 	table, all := New(), make([]string, count)
 	for i := range all {

@@ -10,8 +10,9 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// version is a block's first byte. docs/formats.md has the rest.
-const version = 1
+// A block's first byte is its version, which is the second if any record refers to the log. The third puts marks before either.
+// docs/formats.md has the rest.
+const version, lentVersion, markedVersion = 1, 2, 3
 
 // ErrMalformed means that a block has passed its checksum, and yet is none that this package wrote.
 var ErrMalformed = fmt.Errorf("%w: a block of records does not decode", segment.ErrDamaged)
@@ -21,6 +22,7 @@ type block struct {
 	segment.Block
 	ledger  string
 	entries []entry
+	marks   []byte
 	readers int
 	paths   paths
 	named   [61]named
@@ -58,6 +60,8 @@ const (
 	hasStub
 	hasRider
 	samePath    // The certificate has the acceptance's.
+	lent        // The log has the rest. Only the first three are then used,
+	proofIsLent // and this.
 	hasEvidence = sealIsEvidence | routeIsEvidence | noteIsEvidence | hasStub
 )
 
@@ -109,13 +113,17 @@ func (b *block) last() entry {
 
 func (b *block) name(s span) []byte { return b.Data[s.from:s.to] }
 
-// parse makes the entries.
+// parse takes the marks off the data, and makes the entries.
 func (b *block) parse() error {
-	if len(b.Data) > 0 && b.Data[0] > version {
-		return fmt.Errorf("%w (a block of records has version %d, and it knows only %d)", wire.ErrTooNew, b.Data[0], version)
+	if len(b.Data) > 0 && b.Data[0] > markedVersion {
+		return fmt.Errorf("%w (a block of records has version %d, and it knows only %d)", wire.ErrTooNew, b.Data[0], markedVersion)
+	}
+	if b.marks = nil; 0 < endOfMarks(b.Data) && endOfMarks(b.Data) <= len(b.Data) {
+		b.marks, b.Data = b.Data[marksAt:endOfMarks(b.Data)], b.Data[endOfMarks(b.Data):]
 	}
 	r := b.reader(inKept)
-	r.require(r.byte() == version)
+	first := r.byte()
+	r.require(first == version || first == lentVersion)
 	if name := r.take(r.uint()); b.ledger != string(name) {
 		b.ledger = string(name)
 	}
@@ -143,6 +151,7 @@ func (b *block) parse() error {
 type selection struct {
 	account    string
 	executions bool
+	search     *search
 }
 
 // key must be hard to match. A page reads every block that has its key, until it finds a record of its own.
@@ -179,9 +188,9 @@ func (b *block) keyOf(name span) uint64 {
 	return n.key
 }
 
-// appendKeys adds those under which a record is found, given the keys of its parties' names.
-func (e *entry) appendKeys(to []uint64, id *protocol.EscrowID, payer, payee uint64) []uint64 {
-	if to = append(to, segment.Key(id[:])); e.flags.any(inscription) {
+// appendKeys adds those under which a record is found, given the keys of its ID and its parties' names.
+func (e *entry) appendKeys(to []uint64, id, payer, payee uint64) []uint64 {
+	if to = append(to, id); e.flags.any(inscription) {
 		return to // A stranger can have a wallet write these in any account's name, and would bury its payments.
 	}
 	if to = append(to, payer); e.payee.from < e.payee.to {
@@ -212,17 +221,28 @@ func (b *block) index() error {
 	clear(b.named[:])
 	for i := range b.entries {
 		e := &b.entries[i]
-		id, ok := b.idOf(e)
+		id, ok := b.keyOfID(e)
 		if !ok {
 			return ErrMalformed
 		}
-		b.Keys = e.appendKeys(b.Keys, &id, b.keyOf(e.payer), b.keyOf(e.payee))
+		b.Keys = e.appendKeys(b.Keys, id, b.keyOf(e.payer), b.keyOf(e.payee))
 	}
 	return nil
 }
 
+func (b *block) keyOfID(e *entry) (_ uint64, ok bool) {
+	if e.flags.any(lent) {
+		body, ok := b.lentBody(e)
+		return body.key, ok
+	}
+	id, ok := b.idOf(e)
+	return segment.Key(id[:]), ok
+}
+
+// idOf is for a record that is whole.
 func (b *block) idOf(e *entry) (_ protocol.EscrowID, ok bool) {
 	r := b.reader(place(e.body<<2 | inKept))
 	slot := r.slot(e)
+	slot.Payer = string(b.name(e.payer))
 	return slot.On(b.ledger), !r.bad
 }

@@ -38,16 +38,18 @@ func (r *reader) err() error {
 	return nil
 }
 
-// decode copies all that it takes from the block.
-func (b *block) decode(i int, into *Record) error {
+// decode copies all that it takes from the block. Unless asked, it leaves out the acceptance, whose path is dear.
+func (b *block) decode(i int, into *Record, acceptance bool) error {
 	e, f := &into.Escrow, b.entries[i].flags
 	r := b.decodeHead(i, e)
 	e.ID, into.entry = e.On(b.ledger), i
 	if f.any(hasRider) {
 		e.Rider = &protocol.Rider{Fee: protocol.Amount(r.uint()), Returns: protocol.EscrowID(r.hash())}
 	}
-	if f.any(accepted) {
+	if f.any(accepted) && acceptance {
 		e.Acceptance = &protocol.Proof{Path: r.pathOf(i), Signature: r.signature()}
+	} else if f.any(accepted) {
+		r.bytes()
 	}
 	var evidence reader
 	shed := len(b.Extra) == 0
@@ -89,8 +91,8 @@ func (b *block) decode(i int, into *Record) error {
 func (b *block) decodeHead(i int, e *protocol.Escrow) reader {
 	entry := &b.entries[i]
 	f, r := entry.flags, b.reader(place(entry.body<<2|inKept))
-	e.Slot, e.Payee = r.slot(entry), string(b.name(entry.payee))
-	e.Amount = protocol.Amount(r.uint())
+	e.Slot = r.slot(entry)
+	e.Payer, e.Payee, e.Amount = string(b.name(entry.payer)), string(b.name(entry.payee)), protocol.Amount(r.uint())
 	e.State, e.Cursor, e.PreparedAt, e.SettledAt = protocol.State(f&stateBits), entry.cursor, entry.at, entry.at
 	if t := &e.Terms; f.any(hasTerms) {
 		kinds := r.uint()
@@ -102,9 +104,10 @@ func (b *block) decodeHead(i int, e *protocol.Escrow) reader {
 	return r
 }
 
+// slot leaves out the payer.
 func (r *reader) slot(e *entry) (s protocol.Slot) {
 	copy(s.Key[:], r.take(uint64(len(s.Key))))
-	s.Payer, s.Time, s.Attempt = string(r.block.name(e.payer)), r.instant(e.at), int(r.uint())
+	s.Time, s.Attempt = r.instant(e.at), int(r.uint())
 	return s
 }
 

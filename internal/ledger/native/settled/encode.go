@@ -3,12 +3,12 @@ package settled
 import (
 	"bytes"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"example.com/relay/internal/ledger/native/flat"
 	"example.com/relay/internal/storage/segment"
 	"example.com/relay/protocol"
 )
@@ -33,6 +33,8 @@ type builder struct {
 	sealAt    place                // and where that is.
 	signature protocol.Signature   // Of the last acceptance that was in no batch.
 	payments  []protocol.PaymentID // Of each record that has a path.
+	lentBytes int                  // What its records would add, were they whole.
+	finished  uint64               // How many blocks it has made.
 }
 
 // A written is a literal that later strings may refer to.
@@ -56,14 +58,15 @@ func (b *builder) full(now protocol.Instant, batch *Batch) bool {
 		more = batch.Len
 	}
 	return len(b.entries) > 0 && !b.inBatch(len(b.entries)) &&
-		(len(b.entries)+more > blockRecords || len(b.Data)+len(b.Extra) >= blockBytes || now.Sub(b.entries[0].at).Abs() >= blockSpan)
+		(len(b.entries)+more > blockRecords || len(b.Data)+len(b.Extra)+b.lentBytes >= blockBytes || now.Sub(b.entries[0].at).Abs() >= blockSpan)
 }
 
 func (b *builder) finish() segment.Block {
 	b.Data = append(b.Data, make([]byte, sizeBytes)...) // An empty record ends them.
 	b.writeGroups()
-	done := segment.Block{Number: b.last().cursor, Time: b.Time, Keys: b.Keys, Data: bytes.Clone(b.Data), Extra: bytes.Clone(b.Extra)}
-	b.Block, b.entries, b.sealAt = segment.Block{Keys: b.Keys[:0], Data: b.Data[:0], Extra: b.Extra[:0]}, b.entries[:0], 0
+	done := segment.Block{Number: b.last().cursor, Time: b.Time, Keys: b.Keys, Data: withMarks(b.last().cursor, b.marks, b.Data), Extra: bytes.Clone(b.Extra), Loans: slices.Clone(b.Loans), Lender: b.Lender}
+	b.Block, b.entries, b.sealAt = segment.Block{Keys: b.Keys[:0], Data: b.Data[:0], Extra: b.Extra[:0], Loans: b.Loans[:0], Lender: b.Lender}, b.entries[:0], 0
+	b.marks, b.lentBytes, b.finished = b.marks[:0], 0, b.finished+1
 	clear(b.literals[:])
 	clear(b.keys[:])
 	for i := range b.names {
@@ -77,30 +80,36 @@ func (b *builder) mayHave(key uint64) bool {
 }
 
 func (b *builder) add(payment protocol.PaymentID, batch *Batch, e *protocol.Escrow) {
-	before, f, to := b.last(), flagsOf(e), b.Data
+	f, sameSeal := flagsOf(e), b.inBatch(len(b.entries))
+	start := b.begin(payment, e, f)
+	b.body(e, f, sameSeal)
+	b.keepPath(payment, batch, e)
+	b.setSize(start)
+}
+
+// begin writes a record's mark and its entry, and lists its keys. It returns where to count its size from.
+func (b *builder) begin(payment protocol.PaymentID, e *protocol.Escrow, f flags) (start int) {
+	b.marks = markOf(b.ledger, payment, e).appendTo(b.marks)
+	before, to := b.last(), b.Data
 	if len(b.entries) == 0 {
 		to = append(binary.AppendUvarint(append(to, version), uint64(len(b.ledger))), b.ledger...)
 	}
 	to = append(to, make([]byte, sizeBytes)...)
-	start := len(to)
+	start = len(to)
 	to = binary.AppendVarint(binary.AppendUvarint(to, e.Cursor-before.cursor), int64(e.SettledAt-before.at))
 	b.Data = append(binary.AppendUvarint(to, uint64(f)), tagOf(e.ID))
 	payer, payerKey := b.name(e.Payer)
 	payee, payeeKey := b.name(e.Payee)
-	sameSeal := b.inBatch(len(b.entries))
 	b.entries = append(b.entries, entry{e.Cursor, e.SettledAt, payer, payee, uint32(len(b.Data)), f, tagOf(e.ID)})
-	b.body(e, f, sameSeal)
-	b.keepPath(payment, batch, e)
-	b.setSize(start)
-
 	b.Time = max(b.Time, e.SettledAt)
 	var room [4]uint64
-	for _, key := range b.entries[len(b.entries)-1].appendKeys(room[:0], &e.ID, payerKey, payeeKey) {
+	for _, key := range b.entries[len(b.entries)-1].appendKeys(room[:0], segment.Key(e.ID[:]), payerKey, payeeKey) {
 		if at := &b.listed[key%uint64(len(b.listed))]; int(*at) >= len(b.Keys) || b.Keys[*at] != key {
 			*at, b.Keys = uint16(len(b.Keys)), append(b.Keys, key)
 		}
 		b.keys[key>>6%uint64(len(b.keys))] |= 1 << (key % 64)
 	}
+	return start
 }
 
 var keyOfNoName = selection{}.key()
@@ -270,22 +279,6 @@ func appendLiteral(to, data []byte) []byte {
 	return append(binary.AppendUvarint(to, uint64(len(data))<<2+literal), data...)
 }
 
-// LeastTail is the shortest ending that is worth sharing.
-const LeastTail = 16
-
-// SharedTail returns how many of their last bytes two strings have in common.
-func SharedTail(a, b []byte) (n int) {
-	for most := min(len(a), len(b)); n+8 <= most; n += 8 {
-		if differ := binary.LittleEndian.Uint64(a[len(a)-n-8:]) ^ binary.LittleEndian.Uint64(b[len(b)-n-8:]); differ != 0 {
-			return n + bits.LeadingZeros64(differ)/8
-		}
-	}
-	for n < min(len(a), len(b)) && a[len(a)-1-n] == b[len(b)-1-n] {
-		n++
-	}
-	return n
-}
-
 // shared writes a string, or refers to an earlier one that is the same or ends alike.
 func (w writer) shared(data []byte) {
 	if len(data) < 8 { // A reference would save little.
@@ -293,7 +286,7 @@ func (w writer) shared(data []byte) {
 		return
 	}
 	last := binary.LittleEndian.Uint64(data[len(data)-8:])
-	if len(data) < LeastTail { // Wallets' names all end alike.
+	if len(data) < flat.LeastTail { // Wallets' names all end alike.
 		last += binary.LittleEndian.Uint64(data)
 	}
 	hash := last * 0x9e3779b97f4a7c15
@@ -307,7 +300,7 @@ func (w writer) shared(data []byte) {
 			w.uint(uint64(known.at))
 			return
 		}
-		if tail := SharedTail(data, earlier); tail >= LeastTail && known.at&3 == inKept {
+		if tail := flat.SharedTail(data, earlier); tail >= flat.LeastTail && known.at&3 == inKept {
 			head := data[:len(data)-tail]
 			*w.to = append(binary.AppendUvarint(*w.to, uint64(len(head))<<2|withTail), head...)
 			w.uint(uint64(tail))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -45,6 +46,7 @@ func (m *model) addOddBatch() {
 }
 
 func TestOddPathsComeBackAfterARestartAndACopy(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		m, behind := newModel(t, seed), newModel(t, seed)

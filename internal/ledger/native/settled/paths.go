@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"example.com/relay/internal/ledger/native/flat"
 	"example.com/relay/internal/ledger/native/multiproof"
 	"example.com/relay/protocol"
 )
@@ -11,18 +12,11 @@ import (
 // The paths of a block's acceptances follow its records. A receiver signs a batch, whose payments settle one
 // after another, so most of their hashes can be computed from each other's terms.
 
-// MaxBatch bounds the hashing that it takes to read one record, and MaxBatchBytes the notes and routes of a Batch.
-const (
-	MaxBatch      = 64
-	MaxBatchBytes = blockBytes
-)
+// MaxBatchBytes bounds the notes and routes of a Batch.
+const MaxBatchBytes = blockBytes
 
-// A Batch is some executed escrows with one seal and one signature of their receiver's, whose certificates have their acceptances' paths.
-// Those paths are not read, and may be left out.
-type Batch struct {
-	Len  int
-	Tree []byte // The paths, as multiproof has them. It must never change.
-}
+// A Batch is some executed escrows whose paths are not read, and may be left out.
+type Batch = flat.Batch
 
 // A group is some records in a row whose acceptances have one signature.
 type group struct {
@@ -59,7 +53,7 @@ func (b *builder) keepPath(payment protocol.PaymentID, batch *Batch, e *protocol
 	}
 	p.of[i] = multiproof.Carve(&p.hashes, len(e.Acceptance.Path))
 	copy(p.of[i], e.Acceptance.Path)
-	if n := len(p.groups) - 1; n < 0 || p.groups[n].end != i || p.groups[n].closed || i-p.groups[n].first == MaxBatch || b.signature != e.Acceptance.Signature {
+	if n := len(p.groups) - 1; n < 0 || p.groups[n].end != i || p.groups[n].closed || i-p.groups[n].first == flat.MaxBatch || b.signature != e.Acceptance.Signature {
 		p.groups, b.signature = append(p.groups, group{first: i}), e.Acceptance.Signature
 	}
 	p.groups[len(p.groups)-1].end = i + 1

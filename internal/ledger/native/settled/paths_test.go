@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/relay/internal/ledger/native/flat"
 	"example.com/relay/internal/ledger/native/multiproof"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -47,11 +49,12 @@ func (m *model) addFolded(k, n int) {
 }
 
 func TestABatchNeedsNoPaths(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	m := newModel(t, 12)
 	for i := range 30 {
 		n := 1 + m.random.IntN(100)
-		m.addFolded(1+m.random.IntN(min(n, MaxBatch)), n)
+		m.addFolded(1+m.random.IntN(min(n, flat.MaxBatch)), n)
 		if m.add(m.random.IntN(3)); i%10 == 0 { // Reading unfolds the open block's trees.
 			m.compare()
 		}
@@ -72,6 +75,7 @@ func TestABatchNeedsNoPaths(t *testing.T) {
 }
 
 func TestABatchsPathsAreComputedFromItsRecords(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	m := newModel(t, 11)
 	m.addBatch(64, 64)

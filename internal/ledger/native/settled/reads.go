@@ -14,6 +14,9 @@ const cachedBlocks = 4
 // maxFruitless is how many blocks a walk reads in vain before it pauses. Another account may have the same key, by design.
 const maxFruitless = 16
 
+// maxFetched is how many bytes of the log an account's walk reads before it pauses. Each record may need two entries of its own.
+const maxFetched = 8 << 20
+
 // block returns the first that ends at a cursor or later, or nil.
 func (s *Records) block(cursor uint64) *block {
 	if cursor > s.through {
@@ -49,16 +52,19 @@ func (s *Records) block(cursor uint64) *block {
 // Loaded is the bytes of all the blocks that reads have needed. One record may take a whole block.
 func (s *Records) Loaded() int { return s.loaded }
 
-// withKey visits the blocks that end from low to high and have a key, until told to stop. It reports whether it came to their end.
-func (s *Records) withKey(key, low, high uint64, backward bool, visit func(*block) bool) bool {
-	var room [32]uint64
-	for size := 1; low <= high; size = len(room) { // The first is often all that is wanted.
+// withKey visits the numbers of the blocks that end from low to high and have a key, until told to stop. It reports whether it came to their end.
+func (s *Records) withKey(key, low, high uint64, backward bool, visit func(uint64) bool) bool {
+	var few [16]uint64
+	for size, room := 1, few[:]; low <= high; size = min(size*len(few), 256) { // The first is often all that is wanted.
+		if size > len(room) {
+			room = make([]uint64, size)
+		}
 		numbers, err := s.log.Lookup(key, low, high, backward, room[:0:size])
 		if !s.check(err) {
 			return false
 		}
 		for _, number := range numbers {
-			if b := s.block(number); b == nil || !visit(b) {
+			if !visit(number) {
 				return false
 			}
 			if backward {
@@ -79,33 +85,45 @@ func (s *Records) Expect(id *protocol.EscrowID) { s.log.Expect(segment.Key(id[:]
 
 // Find returns the settled escrow with an ID, or nil. A slot that was reinstated has a later record, and that counts.
 func (s *Records) Find(id protocol.EscrowID) (found *Record) {
+	key := segment.Key(id[:])
 	search := func(b *block) bool {
 		for i := len(b.entries) - 1; i >= 0; i-- {
 			if e := &b.entries[i]; e.tag == tagOf(id) {
-				if other, ok := b.idOf(e); other == id || !ok {
-					found = s.decode(b, i)
-					return false
+				if other, ok := b.keyOfID(e); other == key || !ok {
+					if r := s.decode(b, i); r == nil || r.ID == id {
+						found = r
+						return false
+					}
 				}
 			}
 		}
 		return true
 	}
-	key := segment.Key(id[:])
 	if s.owner.Err() != nil {
 		return nil
 	}
 	if !s.open.mayHave(key) || search(&s.open.block) {
-		s.withKey(key, s.from+1, s.through, true, search)
+		s.withKey(key, s.from+1, s.through, true, func(number uint64) bool {
+			b := s.block(number)
+			return b != nil && search(b)
+		})
 	}
 	return found
 }
 
 func (s *Records) decode(b *block, i int) *Record {
 	r := new(Record)
-	if !s.check(b.decode(i, r)) {
+	if !s.check(s.decodeInto(r, b, i, true)) {
 		return nil
 	}
 	return r
+}
+
+func (s *Records) decodeInto(r *Record, b *block, i int, acceptance bool) error {
+	if b.entries[i].flags.any(lent) {
+		return s.decodeLent(b, i, r, acceptance)
+	}
+	return b.decode(i, r, acceptance)
 }
 
 // Certificate returns a record's, if it has one and that has not been shed.
@@ -116,6 +134,11 @@ func (s *Records) Certificate(r *Record) *protocol.Certificate {
 	b := s.block(r.Cursor)
 	if b == nil {
 		return nil
+	}
+	if r.proof == inLog {
+		c, err := s.lentCertificate(b, r)
+		s.check(err)
+		return c
 	}
 	c, err := b.certificate(r.entry, r.proof)
 	s.check(err)
@@ -130,7 +153,7 @@ func (s *Records) History(account string, from uint64, backward bool) iter.Seq[*
 
 // Executions yields the universal escrows that an account paid and that executed, back from a cursor.
 func (s *Records) Executions(payer string, before uint64) iter.Seq[*Record] {
-	return s.walk(selection{payer, true}, before, true)
+	return s.walk(selection{account: payer, executions: true}, before, true)
 }
 
 func (s *Records) walk(wanted selection, from uint64, backward bool) iter.Seq[*Record] {
@@ -139,7 +162,13 @@ func (s *Records) walk(wanted selection, from uint64, backward bool) iter.Seq[*R
 		if backward {
 			low, high = s.from+1, min(max(from, 1)-1, s.through)
 		}
-		stopped, fruitless := false, 0
+		stopped, fruitless, fetched, loaded, q := false, 0, s.fetched, s.loaded, wanted.search
+		tired := func() bool {
+			if q != nil && q.narrow {
+				return s.loaded-loaded >= maxSifted
+			}
+			return fruitless >= maxFruitless || wanted.account != "" && s.fetched-fetched >= maxFetched
+		}
 		// Each visit narrows the range, so a block may be visited twice.
 		visit := func(b *block) bool {
 			if b == nil || len(b.entries) == 0 {
@@ -148,13 +177,14 @@ func (s *Records) walk(wanted selection, from uint64, backward bool) iter.Seq[*R
 			b.readers, fruitless = b.readers+1, fruitless+1
 			defer func() { b.readers-- }()
 			found := 0
+			q.enter(b)
 			for n := range b.entries {
 				i := n
 				if backward {
 					i = len(b.entries) - 1 - n
 				}
-				if e := &b.entries[i]; low <= e.cursor && e.cursor <= high && wanted.has(b, e) {
-					if r := s.decode(b, i); r == nil || !yield(r) {
+				if e := &b.entries[i]; low <= e.cursor && e.cursor <= high && wanted.has(b, e) && s.passes(q, b, i) {
+					if r := s.decodeFor(q, b, i); r == nil || !yield(r) {
 						stopped = true
 						return false
 					}
@@ -168,22 +198,35 @@ func (s *Records) walk(wanted selection, from uint64, backward bool) iter.Seq[*R
 			} else {
 				low = passed + 1
 			}
-			if fruitless -= found; fruitless >= maxFruitless && low <= high {
+			if fruitless -= found; tired() && low <= high {
 				stopped = true
 				yield(PauseAt(passed))
 			}
 			return low <= high && !stopped
 		}
-		switch all := (wanted == selection{}); {
+		// back is visit for a block that a search may do without. It pauses before one, since where that begins is not known.
+		back := func(number uint64) bool {
+			if high = number; q != nil && q.narrow && tired() {
+				stopped = true
+				yield(PauseAt(number + 1))
+				return false
+			}
+			if s.spares(q, number) {
+				high--
+				return low <= high
+			}
+			return visit(s.block(number))
+		}
+		switch all := wanted.account == "" && !wanted.executions; {
 		case low > high, s.owner.Err() != nil, backward && !visit(s.block(high)):
 		case !all && backward:
-			s.withKey(wanted.key(), low, high, true, visit)
+			s.withKey(wanted.key(), low, high, true, back)
 		case !all:
-			_ = s.withKey(wanted.key(), low, high, false, visit) && visit(&s.open.block)
+			_ = s.withKey(wanted.key(), low, high, false, func(number uint64) bool { return visit(s.block(number)) }) && visit(&s.open.block)
 		case backward:
 			for more := true; more; {
 				number, err := s.log.Locate(high, true)
-				more = s.check(err) && number >= low && visit(s.block(number))
+				more = s.check(err) && number >= low && back(number)
 			}
 		default:
 			for visit(s.block(low)) {

@@ -4,10 +4,13 @@
 // The other has the evidence that only an audit or another ledger's restore needs, which retention may shed.
 // So each replica sheds when it likes, and none can come to differ for it.
 //
+// A busy ledger's records refer to its log for both, and are shed only once they are in the archive.
+//
 // The oldest segments leave for an archive. All that stays of them is a digest of each key that carries no time.
 package settled
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -46,6 +49,12 @@ type Owner interface {
 	Err() error
 }
 
+// A Failure is an Owner that only keeps the first.
+type Failure struct{ err error }
+
+func (f *Failure) Fail(err error) { f.err = cmp.Or(f.err, err) }
+func (f *Failure) Err() error     { return f.err }
+
 // Records belong to one core. Only the jobs that they return run beside that.
 //
 // Reads report no errors. One that fails finds nothing, and tells the owner.
@@ -61,6 +70,12 @@ type Records struct {
 	batch   *Batch   // That the next record begins.
 	cached  []*block // The latest first.
 	loaded  int
+	fetched int // As much of that as was entries.
+
+	applying *lentEntry // Nil unless the log's file is kept.
+	entries  readEntries
+	recorded int
+	received received
 }
 
 // Open opens the records in a folder, as of a checkpoint.
@@ -111,6 +126,12 @@ func (s *Records) Add(e *protocol.Escrow) { s.AddOf(protocol.PaymentID{}, e) }
 
 // AddOf is Add for a caller that has the ID of the escrow's terms. That must be right, or zero.
 func (s *Records) AddOf(payment protocol.PaymentID, e *protocol.Escrow) {
+	s.beforeAdding(e)
+	s.open.add(payment, s.batch, e)
+	s.batch = nil
+}
+
+func (s *Records) beforeAdding(e *protocol.Escrow) {
 	if e.Cursor <= s.through {
 		panic("settled: a record is out of order")
 	}
@@ -123,8 +144,7 @@ func (s *Records) AddOf(payment protocol.PaymentID, e *protocol.Escrow) {
 	if len(s.open.entries) == 0 {
 		s.dropCopy(s.through)
 	}
-	s.open.add(payment, s.batch, e)
-	s.through, s.latest, s.batch = e.Cursor, e.SettledAt, nil
+	s.through, s.latest, s.recorded = e.Cursor, e.SettledAt, s.recorded+sizeOf(e)
 }
 
 // Begin says that the next records are those of a batch, in the order of its leaves. None may be read until all are added.
@@ -153,6 +173,9 @@ func (s *Records) Flush(retention time.Duration) func() (End, error) {
 	s.endBlock()
 	s.dropCopy(s.through)
 	s.cached = nil // So that a quiet ledger gives its memory back.
+	if s.entries.trim(leastEntryBytes); !s.Borrowing() {
+		s.entries = readEntries{}
+	}
 	s.endKeys()
 	return s.flush()
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/storage/segment"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -172,6 +173,7 @@ func (m *model) compare() {
 }
 
 func TestRecordsAnswerAsAListWould(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		m := newModel(t, seed)
@@ -192,7 +194,7 @@ func TestRecordsAnswerAsAListWould(t *testing.T) {
 func (m *model) copyFrom(peer *model, parts int) (began uint64) {
 	began = peer.Resume(m.Reach(), peer.end.Last)
 	for after := began; parts > 0; parts-- {
-		part, last, _ := peer.PartAfter(after, 0)
+		part, last, _ := peer.PartAfter(after, 0, nil)
 		job, err := m.Receive([]Part{part}, nil, after == began, last == peer.end.Last, peer.end.Last)
 		var end End
 		if m.must(err); job != nil {
@@ -209,6 +211,7 @@ func (m *model) copyFrom(peer *model, parts int) (began uint64) {
 }
 
 func TestACopyIsOutOfSightUntilItIsWholeAndGoesOnWhereItCan(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	for _, had := range []int{0, 25} {
 		for _, then := range []string{"it asks again", "it restarts", "it applies its log", "its peer has another history"} {
@@ -247,6 +250,7 @@ func TestACopyIsOutOfSightUntilItIsWholeAndGoesOnWhereItCan(t *testing.T) {
 }
 
 func TestRetentionDeletesTheEvidenceAndNothingElse(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	m := newModel(t, 7)
 	for range 4 {
@@ -282,8 +286,14 @@ func TestTheBytesOfABlock(t *testing.T) {
 	m.add(50)
 	m.addBatch(5, 9)
 	whole := m.open.finish()
-	if got := fmt.Sprintf("%.8x", sha256.Sum256(slices.Concat(whole.Data, whole.Extra))); got != "0d47b1f749c93498" {
+	if got := fmt.Sprintf("%.8x", sha256.Sum256(slices.Concat(whole.Data[endOfMarks(whole.Data):], whole.Extra))); got != "0d47b1f749c93498" {
 		t.Errorf("their digest is %s", got)
+	}
+	traded := newModel(t, 1)
+	traded.trade(100, true)
+	traded.block(1)
+	if got := fmt.Sprintf("%.8x", sha256.Sum256(traded.cached[0].marks)); got != "4695d4ac6a48685a" {
+		t.Errorf("the digest of some marks is %s", got)
 	}
 	var earlier block
 	var errs [2]error
@@ -292,19 +302,20 @@ func TestTheBytesOfABlock(t *testing.T) {
 	m.must(errors.Join(errs[0], errs[1], earlier.parse()))
 	for i, want := range m.all {
 		var r Record
-		if m.must(earlier.decode(i, &r)); r.proof != 0 {
+		if m.must(earlier.decode(i, &r, true)); r.proof != 0 {
 			r.Certificate, errs[0] = earlier.certificate(i, r.proof)
 		}
 		if errs[0] != nil || !reflect.DeepEqual(r.Escrow, want) {
 			t.Fatalf("an earlier release's block has\n%+v, and not\n%+v (%v)", r.Escrow, want, errs[0])
 		}
 	}
-	if _, err := KeysOf()([]byte{version + 1}); !errors.Is(err, wire.ErrTooNew) || errors.Is(err, segment.ErrDamaged) {
+	if _, err := KeysOf()([]byte{markedVersion + 1}); !errors.Is(err, wire.ErrTooNew) || errors.Is(err, segment.ErrDamaged) {
 		t.Errorf("a later version gives %v", err)
 	}
 }
 
 func TestNoBlockMakesItsReaderPanic(t *testing.T) {
+	slow.Medium(t)
 	t.Parallel()
 	m, refused := newModel(t, 2), 0
 	m.add(8)
@@ -316,7 +327,7 @@ func TestNoBlockMakesItsReaderPanic(t *testing.T) {
 		err := b.index()
 		for i := 0; i < len(b.entries) && err == nil; i++ {
 			var r Record
-			if err = b.decode(i, &r); err == nil && r.proof != 0 {
+			if err = b.decode(i, &r, true); err == nil && r.proof != 0 {
 				_, err = b.certificate(i, r.proof)
 			}
 		}

@@ -12,10 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 func TestACheckpointLeavesNothingInMemory(t *testing.T) {
+	slow.Medium(t)
 	s, err := Open(vfs.Default, t.TempDir())
 	if err != nil {
 		t.Fatal(err)

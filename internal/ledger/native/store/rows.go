@@ -59,11 +59,20 @@ func (s *Store) SetRow(key, value []byte) {
 }
 
 // RowsBeyond yields the rows with later keys than one, in order. The slices are valid only until the next.
-func (s *Store) RowsBeyond(key []byte) iter.Seq2[[]byte, []byte] {
+func (s *Store) RowsBeyond(key []byte) iter.Seq2[[]byte, []byte] { return s.rowsFrom(key, false) }
+
+// RowsBefore is that for the earlier keys, the last first.
+func (s *Store) RowsBefore(key []byte) iter.Seq2[[]byte, []byte] { return s.rowsFrom(key, true) }
+
+func (s *Store) rowsFrom(key []byte, backward bool) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		from := append(bytes.Clone(key), 0)
+		low, high := rowKey(s.rows.bank, append(bytes.Clone(key), 0)), rowKey(s.rows.bank+1, nil)
+		changes, sooner := s.rows.changes.AscendGreaterOrEqual, -1
+		if backward {
+			low, high, changes, sooner = rowKey(s.rows.bank, nil), rowKey(s.rows.bank, key), s.rows.changes.DescendLessOrEqual, 1
+		}
 		next, stop := iter.Pull(func(yield func(change) bool) {
-			s.rows.changes.AscendGreaterOrEqual(change{Pair: Pair{Key: from}}, yield)
+			changes(change{Pair: Pair{Key: key}}, func(c change) bool { return bytes.Equal(c.Key, key) || yield(c) })
 		})
 		defer stop()
 		c, more := next()
@@ -72,9 +81,9 @@ func (s *Store) RowsBeyond(key []byte) iter.Seq2[[]byte, []byte] {
 			c, more = next()
 			return taken.Value == nil || yield(taken.Key, taken.Value)
 		}
-		wanted := s.scan(rowKey(s.rows.bank, from), rowKey(s.rows.bank+1, nil), false, func(key, value []byte) bool {
+		wanted := s.scan(low, high, backward, func(key, value []byte) bool {
 			key = key[2:]
-			for more && bytes.Compare(c.Key, key) < 0 {
+			for more && bytes.Compare(c.Key, key) == sooner {
 				if !take() {
 					return false
 				}

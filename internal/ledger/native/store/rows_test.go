@@ -29,6 +29,13 @@ func TestASnapshotReplacesEveryRow(t *testing.T) {
 		for key, value := range s.RowsBeyond(nil) {
 			all += fmt.Sprintf("%s=%s ", key, value)
 		}
+		backward := ""
+		for key, value := range s.RowsBefore([]byte("z")) {
+			backward = fmt.Sprintf("%s=%s ", key, value) + backward
+		}
+		if backward != all {
+			t.Errorf("the rows are %s, and read backward %s", all, backward)
+		}
 		return all
 	}
 	source, reader := open(), open()

@@ -39,6 +39,7 @@ type Source struct {
 	mark  Mark
 
 	after, through uint64 // The history that is left.
+	run            settled.Run
 	keysAfter      uint64
 	lastKey        uint64
 	bank           byte
@@ -87,11 +88,11 @@ func (s *Source) read(size int) Chunk {
 	chunk := Chunk{Mark: s.mark, Through: s.through, LastKey: s.lastKey, First: !s.begun}
 	s.begun = true
 	for s.after < s.through && size > 0 {
-		part, last, ok := s.store.PartAfter(s.after, min(s.Expendable, s.through))
+		part, last, ok := s.store.PartAfter(s.after, min(s.Expendable, s.through), &s.run)
 		if !ok {
 			return chunk
 		}
-		chunk.History, s.after, size = append(chunk.History, part), last, size-len(part.Kept)-len(part.Evidence)
+		chunk.History, s.after, size = append(chunk.History, part), last, size-part.Size()
 	}
 	for s.keysAfter < s.through && size > 0 {
 		if d, ok := s.store.DigestsAfter(s.keysAfter, s.through); ok {

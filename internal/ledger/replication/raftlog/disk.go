@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"math"
 
@@ -20,8 +21,11 @@ type disk struct {
 	witness witness
 
 	checkpoint Position
+	witnessed  Position // What the witness had for that, at the start.
 	dirty      bool
-	rewrite    bool   // The next sync starts the other file.
+	rewrite    bool // The next sync starts the other file,
+	keep       bool // which is to be kept.
+	kept       keptFile
 	written    uint64 // The entries up to here have been given to a sync,
 	synced     uint64 // and these are durable.
 }
@@ -81,12 +85,10 @@ func (l *Log) open(disk vfs.FS, dir string, checkpoint Position) (err error) {
 	if l.base.Index > checkpoint.Index {
 		return fmt.Errorf("%w: the log follows a checkpoint at entry %d, and the store ends at %d", ErrDamaged, l.base.Index, checkpoint.Index)
 	}
-	for i := range l.files {
-		if l.files[i], err = disk.OpenReadWrite(disk.PathJoin(dir, fileName(uint64(i))), vfs.WriteCategoryUnspecified); err != nil {
+	l.fs, l.dir = disk, dir
+	for i := range uint64(2) {
+		if err := l.openFile(i); err != nil {
 			return err
-		}
-		if l.unit = max(l.unit, 1); disk == vfs.Default { // Any other may read and write the file in its own way.
-			l.unit = max(l.unit, bypassCache(l.files[i].Fd()))
 		}
 	}
 	if l.witness.file, err = disk.OpenReadWrite(disk.PathJoin(dir, witnessFile), vfs.WriteCategoryUnspecified); err != nil {
@@ -107,20 +109,12 @@ func (l *Log) open(disk vfs.FS, dir string, checkpoint Position) (err error) {
 
 // load reads the newer of the two files, and holds it against the witness.
 func (l *Log) load(disk vfs.FS, dir string) error {
-	var newest []record
-	for i := range l.files {
-		data, err := readIfAny(disk, disk.PathJoin(dir, fileName(uint64(i))))
-		if err != nil {
-			return err
-		}
-		l.sizes[i] = int64(len(data))
-		records, size, err := parse(data)
-		if err != nil {
-			return err
-		}
-		if len(records) > 0 && records[0].Generation > l.generation {
-			newest, l.generation, l.offset, l.base = records, records[0].Generation, size, records[0].After
-		}
+	newest, used, err := readNewer(disk, dir)
+	if err != nil {
+		return err
+	}
+	if len(newest) > 0 {
+		l.generation, l.offset, l.base = newest[0].Generation, int64(len(used)), newest[0].After
 	}
 	for _, r := range newest {
 		if !l.Has(r.After) {
@@ -129,23 +123,59 @@ func (l *Log) load(disk vfs.FS, dir string) error {
 		l.SetVote(r.Term, r.Vote)
 		l.Append(Raft(r.After.Index, r.Entries))
 	}
-	return checkWitness(disk, dir, extent{l.generation, l.offset})
+	return l.checkWitness(disk, dir, extent{l.generation, l.offset})
 }
 
 // InUse returns the name of the newer of a log's two files, and its records. That is all that a copy needs, besides the witness.
 func InUse(disk vfs.FS, dir string) (name string, used []byte, err error) {
+	records, used, err := readNewer(disk, dir)
+	if len(records) == 0 {
+		return fileName(0), nil, err
+	}
+	return fileName(records[0].Generation), used, nil
+}
+
+// readNewer returns the records of the newer file, and their bytes. Of the other it reads only the first.
+func readNewer(disk vfs.FS, dir string) ([]record, []byte, error) {
+	var newer string
 	var generation uint64
 	for i := range uint64(2) {
-		data, err := readIfAny(disk, disk.PathJoin(dir, fileName(i)))
-		records, size, tooNew := parse(data)
+		path := disk.PathJoin(dir, fileName(i))
+		data, err := readFirst(disk, path)
+		records, _, tooNew := parse(data)
 		if err = errors.Join(err, tooNew); err != nil {
-			return "", nil, err
+			return nil, nil, err
 		}
 		if len(records) > 0 && records[0].Generation > generation {
-			generation, used = records[0].Generation, data[:size]
+			generation, newer = records[0].Generation, path
 		}
 	}
-	return fileName(generation), used, nil
+	if generation == 0 {
+		return nil, nil, nil
+	}
+	data, err := readIfAny(disk, newer)
+	records, size, tooNew := parse(data)
+	if err = errors.Join(err, tooNew); err != nil {
+		return nil, nil, err
+	}
+	return records, data[:size], nil
+}
+
+// readFirst returns the bytes of a file's first record, or as many as there are.
+func readFirst(disk vfs.FS, path string) ([]byte, error) {
+	file, err := disk.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	header, err := io.ReadAll(io.LimitReader(file, headerSize))
+	if err != nil || len(header) < headerSize {
+		return nil, err
+	}
+	body, err := io.ReadAll(io.LimitReader(file, int64(binary.BigEndian.Uint32(header))))
+	return append(header, body...), err
 }
 
 func readIfAny(disk vfs.FS, path string) ([]byte, error) {
@@ -189,24 +219,42 @@ func (l *Log) Synced() uint64 { return l.synced }
 // Sync returns a job that makes the log, as it is now, durable. Call Done when
 // the job has ended, and start no other till then.
 func (l *Log) Sync() func() error {
-	first := l.rewrite
+	first, fresh := l.rewrite, l.keep
 	if first {
-		l.written = l.checkpoint.Index
+		l.written, l.kept = l.checkpoint.Index, keptFile{}
+	}
+	if first && l.keep {
+		l.kept = keptFile{&File{l.fs.PathJoin(l.dir, fileName(l.generation+1))}, map[uint64]uint64{}, nil}
 	}
 	term, _ := l.Term(l.written)
 	r := &record{Term: l.term, Vote: l.vote, After: Position{l.written, term}, Entries: l.After(l.written, math.MaxInt)}
 	l.written, l.dirty, l.rewrite = l.End().Index, false, false
+	push, checkpoint := l.witness.due, l.checkpoint
+	l.kept.writing, l.witness.due = r, false
 	return func() error {
-		end, err := l.write(r, first)
+		if push {
+			if err := l.witness.push(); err != nil {
+				return fmt.Errorf("writing the log's witness: %w", err)
+			}
+		}
+		if first {
+			if err := l.turn(fresh); err != nil {
+				return fmt.Errorf("beginning a file of the log: %w", err)
+			}
+		}
+		end, err := l.write(r)
 		if err != nil {
 			return err
 		}
-		return l.witness.write(end)
+		return l.witness.write(end, checkpoint)
 	}
 }
 
 // Done takes note that the job from Sync has ended.
-func (l *Log) Done() { l.synced, l.witness.dirty = l.written, true }
+func (l *Log) Done() {
+	l.synced, l.witness.dirty, l.witness.fresh = l.written, true, true
+	l.kept.wrote(uint64(l.offset))
+}
 
 // unwrite takes note that the entries after an index are not those on disk.
 func (l *Log) unwrite(after uint64) {

@@ -119,6 +119,7 @@ func (l *Log) Append(entries []*pb.Entry) {
 // Checkpointed says that the state up to p is safe elsewhere, so that the disk
 // need not keep the log up to there. A log that does not lead to p starts afresh from it.
 func (l *Log) Checkpointed(p Position) {
+	l.keep = false
 	if !l.Has(p) {
 		l.base, l.entries, l.size = p, nil, 0
 		l.unwrite(p.Index)

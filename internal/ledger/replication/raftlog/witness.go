@@ -18,7 +18,11 @@ const witnessFile = "synced"
 // A witness is written after each sync of the log, so it never says too much. No commit waits for it to be synced.
 type witness struct {
 	file  vfs.File
-	dirty bool
+	dirty bool // It has been written since its last sync,
+	fresh bool // and since the last tick.
+	due   bool // The log's next sync takes it along.
+	ticks int  // Since its last sync.
+	quiet int  // Since it was last written.
 }
 
 // An extent is how far the log's files have been written. On disk a checksum follows it.
@@ -35,23 +39,30 @@ func (e extent) encode() []byte {
 
 // decodeExtent returns the zero extent for a witness that is missing or torn.
 func decodeExtent(data []byte) extent {
-	if len(data) != 20 || crc32.Checksum(data[:16], castagnoli) != binary.BigEndian.Uint32(data[16:]) {
+	if len(data) < extentSize || crc32.Checksum(data[:16], castagnoli) != binary.BigEndian.Uint32(data[16:]) {
 		return extent{}
 	}
 	return extent{binary.BigEndian.Uint64(data), int64(binary.BigEndian.Uint64(data[8:]))}
 }
 
-func (w *witness) write(synced extent) error {
-	if _, err := w.file.WriteAt(synced.encode(), 0); err != nil {
+// From format 4.3 on, the checkpoint's position follows the extent, in the same form.
+const extentSize = 20
+
+func (w *witness) write(synced extent, checkpoint Position) error {
+	if _, err := w.file.WriteAt(append(synced.encode(), extent{checkpoint.Term, int64(checkpoint.Index)}.encode()...), 0); err != nil {
 		return fmt.Errorf("writing the log's witness: %w", err)
 	}
 	return nil
 }
 
-func checkWitness(disk vfs.FS, dir string, found extent) error {
+func (l *Log) checkWitness(disk vfs.FS, dir string, found extent) error {
 	data, err := readIfAny(disk, disk.PathJoin(dir, witnessFile))
 	if err != nil {
 		return err
+	}
+	if len(data) > extentSize {
+		at := decodeExtent(data[extentSize:])
+		l.witnessed = Position{uint64(at.offset), at.generation}
 	}
 	switch synced := decodeExtent(data); {
 	case found.generation < synced.generation:
@@ -71,13 +82,39 @@ func RequireWitness(disk vfs.FS, dir string) error {
 	return err
 }
 
+// SkipToCheckpoint has a damaged log from Read end no earlier than its last checkpoint, though it then has no entries. That much was committed.
+func (l *Log) SkipToCheckpoint() {
+	if l.End().Behind(l.witnessed) {
+		l.Checkpointed(l.witnessed)
+	}
+}
+
+// push starts writing the witness to the disk, whose cache the log's own sync then flushes. No file system promises that.
+func (w *witness) push() error {
+	_, err := w.file.SyncTo(2 * extentSize)
+	return err
+}
+
+// TickWitness is SyncWitness for ten times a second. While the log is being synced, nine of those only have that take the witness along.
+func (l *Log) TickWitness() func() error {
+	const mostTicks, mostQuiet = 10, 2
+	w := &l.witness
+	if w.ticks, w.quiet = w.ticks+1, w.quiet+1; w.fresh {
+		w.quiet, w.fresh = 0, false
+	}
+	if w.due = w.dirty && w.ticks < mostTicks && w.quiet < mostQuiet; w.due {
+		return nil
+	}
+	return l.SyncWitness()
+}
+
 // SyncWitness returns a job that makes the witness outlast a power cut, or nil if there is no need.
 // The job may run beside that of Sync.
 func (l *Log) SyncWitness() func() error {
 	if !l.witness.dirty {
 		return nil
 	}
-	l.witness.dirty = false
+	l.witness.dirty, l.witness.ticks = false, 0
 	return func() error {
 		counts.Syncs.Add(1)
 		if err := l.witness.file.SyncData(); err != nil {

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"unsafe"
@@ -9,23 +10,27 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/node/counts"
+	"example.com/relay/internal/storage/files"
 	"example.com/relay/protocol/wire"
 )
 
 const (
 	pageSize = 4096
 	// A sync that lengthens a file must also write its inode. So a small record has up to maxAhead of zeros written after it.
-	// That writes each byte twice, which costs more than the inode's page unless records are smaller than one.
-	maxAhead    = 256 << 10
-	smallRecord = pageSize
-	maxBuffer   = 4 << 20
+	// That writes each byte twice, which costs more than the inode unless records are small. A file that is not kept soon stops growing.
+	maxAhead               = 256 << 10
+	smallRecord, smallKept = 16 << 10, pageSize
+	maxBuffer              = 4 << 20
 )
 
 // A writer has the log's two files. Each sync adds one record to the current file, with one write. After a checkpoint, what
 // is left of the log becomes the first record of the other. Writing over old bytes spares a sync the file system's own journal.
 // While the job from Sync runs, only that may use it.
 type writer struct {
+	fs         vfs.FS
+	dir        string
 	files      [2]vfs.File
+	shared     [2]bool // The file may have another name too, and so must never be written over.
 	sizes      [2]int64
 	unit       int    // Each write begins and ends at a multiple of this.
 	generation uint64 // The current file is files[generation%2].
@@ -34,11 +39,39 @@ type writer struct {
 	buffer     []byte // It begins with the file's last unit, as far as that is filled.
 }
 
-// write makes a record durable, and returns how far the files then go.
-func (w *writer) write(r *record, first bool) (extent, error) {
-	if first {
-		w.generation, w.offset, w.checksum, w.buffer = w.generation+1, 0, 0, w.buffer[:0]
+func (w *writer) openFile(i uint64) (err error) {
+	if w.files[i], err = w.fs.OpenReadWrite(w.fs.PathJoin(w.dir, fileName(i)), vfs.WriteCategoryUnspecified); err != nil {
+		return err
 	}
+	if w.unit = max(w.unit, 1); w.fs == vfs.Default { // Any other may read and write the file in its own way.
+		w.unit = max(w.unit, bypassCache(w.files[i].Fd()))
+	}
+	info, err := w.files[i].Stat()
+	if err == nil {
+		w.sizes[i], w.shared[i] = info.Size(), info.Size() > 0
+	}
+	return err
+}
+
+// turn goes on to the other file. One that is to be kept begins empty.
+func (w *writer) turn(keep bool) (err error) {
+	w.generation, w.offset, w.checksum, w.buffer = w.generation+1, 0, 0, w.buffer[:0]
+	i := w.generation % 2
+	if w.shared[i] || keep && w.sizes[i] > 0 {
+		err, w.files[i] = w.files[i].Close(), nil
+		if err = errors.Join(err, w.fs.Remove(w.fs.PathJoin(w.dir, fileName(i)))); err != nil {
+			return err
+		}
+		if err = w.openFile(i); err == nil {
+			err = files.SyncDir(w.fs, w.dir)
+		}
+	}
+	w.shared[i] = keep
+	return err
+}
+
+// write makes a record durable, and returns how far the files then go.
+func (w *writer) write(r *record) (extent, error) {
 	r.Generation = w.generation
 	file, size, start := w.files[w.generation%2], &w.sizes[w.generation%2], len(w.buffer)
 	w.reserve(headerSize + r.mostBytes())
@@ -49,7 +82,7 @@ func (w *writer) write(r *record, first bool) (extent, error) {
 	binary.BigEndian.PutUint32(w.buffer[start+4:], w.checksum)
 
 	from, filled, zeros := w.offset-int64(start), len(w.buffer), 0
-	if w.offset = from + int64(filled); w.offset > *size && len(body) <= smallRecord {
+	if w.offset = from + int64(filled); w.offset > *size && len(body) <= smallRecord && (len(body) <= smallKept || !w.shared[w.generation%2]) {
 		zeros = int(min(w.offset, maxAhead))
 	}
 	zeros += (w.unit - (filled+zeros)%w.unit) % w.unit

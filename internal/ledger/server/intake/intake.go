@@ -107,7 +107,7 @@ type Queue struct {
 	rooms    [lanes]flow.Room      // By member's name, so that a new link gains nothing.
 	reserved node.Timers[*Command] // The reserved claims among those, by their escrows' expiry.
 	earliest protocol.Instant
-	claims   int // Admitted, and not yet done.
+	pressing int // Admitted, and not yet done.
 }
 
 // New returns an empty one.
@@ -142,8 +142,8 @@ func (q *Queue) Admit(m *Command) protocol.Refusal {
 	case !room.Fits(m.holder, m.size):
 		return protocol.Busy
 	}
-	if room.Take(m.holder, m.size); m.lane == Claims {
-		q.claims++
+	if room.Take(m.holder, m.size); m.pressing() {
+		q.pressing++
 	}
 	m.arrival = q.clock.Moment()
 	q.arrived = append(q.arrived, m)
@@ -155,13 +155,19 @@ func (q *Queue) Done(m *Command) {
 	if m.Member == "" {
 		return
 	}
-	if q.rooms[m.lane].Free(m.holder, m.size); m.lane == Claims {
-		q.claims--
+	if q.rooms[m.lane].Free(m.holder, m.size); m.pressing() {
+		q.pressing--
 	}
 }
 
-// HasClaims reports whether any is on its way to the book.
-func (q *Queue) HasClaims() bool { return q.claims > 0 }
+// Pressed reports whether a command that must not wait for the beat is on its way to the book.
+func (q *Queue) Pressed() bool { return q.pressing > 0 }
+
+// pressing is true of a claim, and of a wallet's new term, without which it can take no acceptance.
+func (m *Command) pressing() bool {
+	_, leads := m.Body.(*protocol.Lead)
+	return leads || m.lane == Claims
+}
 
 // Room is a lane's, by holder.
 func (q *Queue) Room(l Lane) *flow.Room { return &q.rooms[l] }
@@ -314,12 +320,18 @@ func (q *Queue) Earliest() protocol.Instant { return q.earliest }
 type entry struct {
 	commands   []*Command
 	size, cost int
+	escrows    int
 }
 
 func (e *entry) open(chunk int) bool { return e.size < chunk && e.cost < 2*chunk }
 
 func (e *entry) add(m *Command) {
 	e.commands, e.size, e.cost = append(e.commands, m), e.size+m.size, e.cost+m.cost
+	if v, ok := m.Body.(*protocol.Verdicts); ok {
+		e.escrows += len(v.Leaves)
+	} else {
+		e.escrows++
+	}
 }
 
 func (e *entry) fill(from *flow.Queue[*Command], chunk int) {
@@ -350,3 +362,6 @@ func (q *Queue) Take() []*Command {
 	slices.SortStableFunc(e.commands, func(a, b *Command) int { return int(min(a.lane, Releases)) - int(min(b.lane, Releases)) })
 	return e.commands
 }
+
+// Escrows counts about how many the next entry would make or settle.
+func (q *Queue) Escrows() int { return q.next.escrows + q.turns.Len() + q.verdicts.Len() }

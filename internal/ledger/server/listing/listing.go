@@ -31,6 +31,8 @@ const (
 	// On a machine that is shorter of CPU than this, some member is always late, and to replace it would only add to the load.
 	overloaded = node.Strain(2 * time.Millisecond)
 	mostSpread = 20 * time.Millisecond
+	// Under the longest beat batches are thin already, and each new committee thins them more. So a member must be late for longer.
+	sparsePatience = 3 * time.Second
 	// Every wallet checks each listing, so changes wait for each other this long, and longer for a peer's first echo.
 	listingGap = 500 * time.Millisecond
 	answerWait = 2 * time.Second
@@ -51,6 +53,8 @@ type Lister struct {
 	attendance map[string]*delay.Attendance // By notary.
 	wallets    map[protocol.Key]string      // What walletWith has found.
 	spread     time.Duration                // A moving average of how far a quorum's votes are apart, beyond distance.
+
+	unloaded protocol.Instant // When it last had no long beat.
 
 	reader string // The wallet, while it watches.
 	stale  bool
@@ -77,7 +81,7 @@ func (l *Lister) Hear(now protocol.Instant, directory *config.Directory, from st
 
 // New returns one for a leader's term.
 func New(now protocol.Instant, key protocol.PrivateKey, seed protocol.Hash, out *node.Outbox) *Lister {
-	return &Lister{key: key, out: out, Meter: delay.NewMeter(seed, out), attendance: map[string]*delay.Attendance{}, wallets: map[protocol.Key]string{}, issued: now}
+	return &Lister{key: key, out: out, Meter: delay.NewMeter(seed, out), attendance: map[string]*delay.Attendance{}, wallets: map[protocol.Key]string{}, issued: now, unloaded: now}
 }
 
 // Reload takes a new key, and the news of a new directory. That may have a notary whom the wallet already trusted.
@@ -98,8 +102,8 @@ func (l *Lister) Watched(now protocol.Instant, member string, wallet bool) {
 	l.Meter.Measure(now, member)
 }
 
-// Committed takes the time from an entry's proposal to its commit, and the leader's beat.
-func (l *Lister) Committed(now protocol.Instant, took, beat time.Duration) {
+// Committed takes the time from an entry's proposal to its commit, the leader's beat, and whether it has lately had many commands.
+func (l *Lister) Committed(now protocol.Instant, took, beat time.Duration, busy bool) {
 	l.Meter.Busy()
 	if took > 0 && (l.quickest == 0 || took < l.quickest) {
 		l.quickest = took
@@ -111,11 +115,17 @@ func (l *Lister) Committed(now protocol.Instant, took, beat time.Duration) {
 	if l.quickest < leastCommit {
 		l.quickest = 0
 	}
-	was, _ := l.commit.Value()
+	was, known := l.commit.Value()
+	if !known && busy { // A new leader's first entry holds a backlog. Taken for distance, its time would have wallets lock early.
+		l.commit.Add(0, 0)
+	}
 	if l.quickest <= was || l.quickest > beatsPerCommit*beat {
 		l.commit.Add(l.quickest, l.Meter.Strain)
 	}
 	if is, _ := l.commit.Value(); is != was {
+		if is > was && !l.stale {
+			l.issued = now // It may be the first of a load, which the beat has yet to show.
+		}
 		l.stale, l.restless = true, min(max(l.restless, now), now.Add(mostDoublings*doublingTime)).Add(doublingTime)
 	}
 	l.quickest, l.sampled = 0, now
@@ -124,7 +134,7 @@ func (l *Lister) Committed(now protocol.Instant, took, beat time.Duration) {
 // Voted takes note of who voted for a receiver's batch. No vote can be further behind the others
 // by distance than our round trip to its notary, so one that is much later counts as missing.
 func (l *Lister) Voted(now protocol.Instant, directory *config.Directory, roll *verdicts.Roll, receiver protocol.Key) {
-	if l.loaded(directory, roll) {
+	if l.loaded(directory, roll) || l.settling(now) {
 		return
 	}
 	wallet := l.wallets[receiver]
@@ -144,12 +154,19 @@ func (l *Lister) Voted(now protocol.Instant, directory *config.Directory, roll *
 			a = new(delay.Attendance)
 			l.attendance[notary.Name] = a
 		}
+		if a.Patience = 0; l.Meter.Beat == protocol.LongestBeat {
+			a.Patience = sparsePatience
+		}
 		if roundTrip, _ := l.Meter.RoundTrip(notary.Name); late > roundTrip+voteSlack+slackPerStrain*time.Duration(l.Meter.Strain) {
 			a.Missed(now, wallet)
 		} else {
 			a.Voted(now, wallet)
 		}
 	}
+}
+
+func (l *Lister) settling(now protocol.Instant) bool {
+	return l.Meter.Beat >= protocol.LongestLedgerBeat && now.Sub(l.unloaded).Abs() < node.Settling
 }
 
 // loaded reports whether this machine or the notaries are too busy for lateness to mean anything. The sign
@@ -193,7 +210,9 @@ func (l *Lister) delays(now protocol.Instant) []protocol.Delay {
 
 // Ready needs no timer, since a leader has a round at every tick.
 func (l *Lister) Ready(now protocol.Instant, strain node.Strain) {
-	l.Meter.Strain = strain
+	if l.Meter.Strain = strain; l.Meter.Beat < protocol.LongestLedgerBeat {
+		l.unloaded = now
+	}
 	l.Meter.Ready(now)
 	if commit, _ := l.commit.Value(); commit > 0 && now.Sub(l.sampled) > commitMemory {
 		l.commit, l.stale = delay.Least{}, true
@@ -203,6 +222,10 @@ func (l *Lister) Ready(now protocol.Instant, strain node.Strain) {
 		l.stale = a.Changed(now) || l.stale
 	}
 	if since := now.Sub(l.issued).Abs(); !l.stale || l.reader == "" || since < listingGap || since < answerWait && l.Meter.Awaits() {
+		return
+	}
+	// The first commits of a load are slow everywhere, and every wallet would check every ledger's listing twice in its worst seconds.
+	if l.listed != nil && l.settling(now) {
 		return
 	}
 	l.stale = false

@@ -60,7 +60,7 @@ func TestALeaderAccusesNoNotaryUnderLoad(t *testing.T) {
 func run(l *Lister, now *protocol.Instant, d time.Duration, commit func() time.Duration) (listings []*protocol.Listing, measured map[string]bool) {
 	measured = map[string]bool{}
 	for end := now.Add(d); *now < end; *now = now.Add(20 * ms) {
-		l.Committed(*now, commit(), 0)
+		l.Committed(*now, commit(), 0, false)
 		l.Ready(*now, 0)
 		for _, e := range l.out.Take().Send {
 			switch m := e.Message.(type) {
@@ -113,6 +113,37 @@ func TestCommitsThatFollowTheLoadAreSeldomListed(t *testing.T) {
 	}
 }
 
+func TestABacklogsCommitIsNotTakenForDistance(t *testing.T) {
+	t.Parallel()
+	for busy, want := range map[bool]time.Duration{false: 400 * ms, true: 0} {
+		now := protocol.Instant(0).Add(time.Hour)
+		l := New(now, protocol.KeyFromSeed(protocol.Hash{}), protocol.Hash{}, new(node.Outbox))
+		l.Committed(now, 400*ms, 0, busy)
+		if commit, _ := l.commit.Value(); commit != want {
+			t.Errorf("a first commit counts as %v, with busy %v", commit, busy)
+		}
+	}
+}
+
+func TestUnderTheLongestBeatANotaryIsAccusedOnlyOfLastingLateness(t *testing.T) {
+	t.Parallel()
+	directory, committee := notaries(t)
+	now := protocol.Instant(0).Add(time.Hour)
+	l := New(now, protocol.KeyFromSeed(protocol.Hash{}), protocol.Hash{}, new(node.Outbox))
+	l.Meter.Beat = protocol.LongestBeat
+	for _, phase := range []struct {
+		length, late time.Duration
+		accused      bool
+	}{{node.Settling, time.Second, false}, {time.Second, 0, false}, {2 * time.Second, time.Second, false}, {10 * time.Second, 0, false}, {5 * time.Second, time.Second, true}} {
+		for end := now.Add(phase.length); now < end; now = now.Add(100 * ms) {
+			l.Voted(now, directory, &verdicts.Roll{Committee: &committee, Late: []time.Duration{0, 0, 0, phase.late}}, protocol.Key{})
+		}
+		if a := l.attendance[suspect]; (a != nil && a.Missing(now) > 0) != phase.accused {
+			t.Errorf("it is wrong after %+v", phase)
+		}
+	}
+}
+
 func TestAnAccusationIsListedBesideEveryone(t *testing.T) {
 	t.Parallel()
 	directory, committee := notaries(t)
@@ -131,5 +162,22 @@ func TestAnAccusationIsListedBesideEveryone(t *testing.T) {
 	listings, _ := run(l, &now, time.Second, func() time.Duration { return ms })
 	if len(listings) != 1 || len(listings[0].Delays) != 2 || listings[0].Delays[1].Peer != suspect || listings[0].Delays[1].Missing == 0 {
 		t.Errorf("it lists %+v", listings)
+	}
+}
+
+func TestTheColdCommitsOfALoadAreNotListed(t *testing.T) {
+	t.Parallel()
+	for lasting, want := range map[time.Duration]int{ms: 0, 40 * ms: 1} {
+		now := protocol.Instant(0).Add(time.Hour)
+		l := New(now, protocol.KeyFromSeed(protocol.Hash{}), protocol.Hash{}, new(node.Outbox))
+		l.Watched(now, "wallet", true)
+		run(l, &now, time.Minute, func() time.Duration { return 0 })
+		early, _ := run(l, &now, 300*ms, func() time.Duration { return 40 * ms })
+		l.Meter.Beat = protocol.LongestLedgerBeat
+		cold, _ := run(l, &now, 2*time.Second, func() time.Duration { return 40 * ms })
+		later, _ := run(l, &now, time.Minute, func() time.Duration { return lasting })
+		if len(early)+len(cold) > 0 || len(later) != want {
+			t.Errorf("with commits of %v to follow, it lists %d times at the start, and %d later", lasting, len(early)+len(cold), len(later))
+		}
 	}
 }

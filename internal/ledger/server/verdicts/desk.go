@@ -8,9 +8,11 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/internal/ledger/native/flat"
 	"example.com/relay/internal/ledger/server/intake"
 	"example.com/relay/internal/ledger/server/proofs"
 	"example.com/relay/internal/ledger/server/questions"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 )
@@ -29,6 +31,8 @@ type Desk struct {
 	tally   *Tally
 	burdens map[uint64]int // By sender, of the verdicts that wait for the log.
 	taken   []*payment
+
+	reminders node.Timers[*reminder] // The leader's ticks are often enough for them.
 }
 
 // A burden is the work that a queued verdict will make.
@@ -101,8 +105,8 @@ func (d *Desk) Verdicts(now protocol.Instant, from *config.Member, m *protocol.V
 	}
 }
 
-// Heard reports whether there are votes to count.
-func (d *Desk) Heard() bool { return d.tally.Heard() }
+// Heard is how many payments have votes to count.
+func (d *Desk) Heard() int { return d.tally.Heard() }
 
 // Count queues the certificates that the votes have completed, and asks for those that are overdue.
 // It returns who has voted for payments that are slow to settle, and when it must next be called.
@@ -121,6 +125,7 @@ func (d *Desk) Count(now protocol.Instant, strain time.Duration) ([]*Roll, proto
 		}
 	}
 	d.asker.AskAbout(news.Overdue)
+	d.answerReminders(now)
 	return news.Rolls, news.Wake
 }
 
@@ -164,13 +169,13 @@ func (d *Desk) take(bearer *config.Member, m *protocol.Verdicts) {
 func (d *Desk) queue(c intake.Command, seal *protocol.Seal, leaves []protocol.Leaf, payments []*payment) {
 	batchable := 0
 	for i := range leaves {
-		if book.BatchLen(leaves[i:i+1]) == 1 {
+		if flat.BatchLen(leaves[i:i+1]) == 1 {
 			leaves[i], leaves[batchable], payments[i], payments[batchable] = leaves[batchable], leaves[i], payments[batchable], payments[i]
 			batchable++
 		}
 	}
 	for len(leaves) > 0 {
-		n := cmp.Or(book.BatchLen(leaves), len(leaves))
+		n := cmp.Or(flat.BatchLen(leaves), len(leaves))
 		// A receipt's seal is kept for good, so the history can refer the others to that one, if it comes first.
 		if i := slices.IndexFunc(payments[:n], func(p *payment) bool { return !p.held.HasTrail() }); i > 0 {
 			leaves[0], leaves[i], payments[0], payments[i] = leaves[i], leaves[0], payments[i], payments[0]

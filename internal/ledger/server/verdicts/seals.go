@@ -2,6 +2,7 @@ package verdicts
 
 import (
 	"slices"
+	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/server/proofs"
@@ -80,20 +81,44 @@ func (d *Desk) sift(now protocol.Instant, from *config.Member, committee protoco
 	return b
 }
 
-// Reminder asks a member for the verdicts that it says we should have had. Each member is believed once of each payment.
+// A reminder is a member's, with only the payments that still waited when it was read.
+type reminder struct {
+	protocol.Reminder
+	from string
+}
+
+// reminderWait is for the seals to be read. A leader that has paused finds them and their reminders waiting together, on different links.
+const reminderWait = 150 * time.Millisecond
+
+// Reminder takes a member's word of the verdicts that we should have had. Each member is believed once of each payment.
 func (d *Desk) Reminder(now protocol.Instant, from *config.Member, m *protocol.Reminder) {
 	voter, ok := d.voter(now, from, m.Committee)
 	if !ok {
 		return
 	}
-	var missed []protocol.Terms
+	var missed []protocol.PaymentID
 	for some := range slices.Chunk(m.Payments, warm.Group) {
 		d.book.ExpectAwaiting(some)
 		for _, id := range some {
 			if p := d.tally.awaited(id, m.Committee); p != nil && p.reminders&(1<<voter.Place) == 0 {
-				p.reminders, missed = p.reminders|1<<voter.Place, append(missed, p.held.Terms)
+				p.reminders, missed = p.reminders|1<<voter.Place, append(missed, id)
 			}
 		}
 	}
-	d.asker.Missed(from.Name, m, missed)
+	if missed != nil {
+		d.reminders.Add(now.Add(reminderWait), &reminder{protocol.Reminder{Committee: m.Committee, Carrier: m.Carrier, Payments: missed}, from.Name})
+	}
+}
+
+// answerReminders asks for the verdicts that have still not come.
+func (d *Desk) answerReminders(now protocol.Instant) {
+	for r := range d.reminders.Due(now) {
+		var missed []protocol.Terms
+		for _, id := range r.Payments {
+			if p := d.tally.awaited(id, r.Committee); p != nil {
+				missed = append(missed, p.held.Terms)
+			}
+		}
+		d.asker.Missed(r.from, &r.Reminder, missed)
+	}
 }

@@ -286,8 +286,8 @@ func (t *Tally) Settled(h *book.Held) (roll *Roll) {
 	return roll
 }
 
-// Heard reports whether anything has been said of a held payment since the last Ready.
-func (t *Tally) Heard() bool { return len(t.touched) > 0 }
+// Heard counts the held payments of which anything has been said since the last Ready.
+func (t *Tally) Heard() int { return len(t.touched) }
 
 // Ready makes the certificates that it can, and finds the payments that have waited too long for theirs.
 func (t *Tally) Ready(now protocol.Instant) (news News) {

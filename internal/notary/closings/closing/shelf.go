@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/storage/files"
+	"example.com/relay/internal/storage/objects"
 	"example.com/relay/protocol"
 )
 
@@ -35,6 +36,8 @@ type Shelf struct {
 	Hand, Archive string
 	// Mounted says that an operator has made the archive's folder. If that is missing, so is its disk.
 	Mounted bool
+
+	store objects.Store // Where the archive goes on, or nil.
 }
 
 func (s Span) name() string { return fmt.Sprintf("%019d-%019d%s", s.From, s.Until, Suffix) }
@@ -99,11 +102,22 @@ func (s Shelf) walk(root string, id protocol.CommitteeID, after protocol.Instant
 }
 
 // roots are in the order in which files move, so that a search misses none that is on its way.
-func (s Shelf) roots() []string { return slices.Compact([]string{s.Hand, s.Archive}) }
+func (s Shelf) roots() []string {
+	if s.store != nil {
+		return []string{s.Hand, s.Archive, s.store.URL()}
+	}
+	return slices.Compact([]string{s.Hand, s.Archive})
+}
 
 // Next returns the first of a committee's closings that ends after an instant.
 func (s Shelf) Next(id protocol.CommitteeID, after protocol.Instant) (next Span, found bool, err error) {
 	for _, root := range s.roots() {
+		if s.store != nil && root == s.store.URL() { // A question about a recent deadline must not wait for it.
+			held, unread := s.Stored(id)
+			if err = errors.Join(err, unread); !slices.ContainsFunc(held, func(h Span) bool { return h.Until > after && (!found || h.From < next.From) }) {
+				break
+			}
+		}
 		err = errors.Join(err, s.walk(root, id, after, func(span Span) bool {
 			if !found || span.Until < next.Until {
 				next, found = span, true

@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 // The deadlines fill one span by its runs and another by its payments, and are scattered over more spans than memory keeps.
 func TestTheIndexFindsEachPaymentAndNoOther(t *testing.T) {
+	slow.Medium(t)
 	disk := memstore.New()
 	a := Open(disk, protocol.CommitteeID{1})
 	var pages []*Page

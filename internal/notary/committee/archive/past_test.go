@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/notary/committee/batch"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -52,6 +53,7 @@ func TestALongPastIsClosedInBoundedPartsThatMissNothing(t *testing.T) {
 }
 
 func TestAClosingIsBoundedThoughItsPaymentsShareADeadline(t *testing.T) {
+	slow.Medium(t)
 	const pages, most = 2000, 200
 	a := archive.Open(memstore.New(), protocol.CommitteeID{1})
 	for number := uint64(1); number <= pages; number++ {

@@ -155,7 +155,7 @@ func (c *chain) verify(data []byte) (*types.Block, *types.Commit, error) {
 	return block, commit, members.VerifyCommit(c.genesis.ChainID, commit.BlockID, block.Height, commit)
 }
 
-func (c *chain) load(height uint64) []byte { return c.disk.Get(store.Blocks.Key(c.id, height)) }
+func (c *chain) load(height uint64) []byte { return c.read(c.disk.Get, height) }
 
 func (c *chain) entries(height uint64) ([][]byte, bool) { return entriesIn(c.load(height)) }
 
@@ -171,10 +171,11 @@ func entriesIn(row []byte) ([][]byte, bool) {
 }
 
 // save needs no sync: the block is durable before anything is signed at the next height.
-func (c *chain) save(height uint64, data []byte) {
+func (c *chain) save(height uint64, d decided) {
 	if height > c.height()+1 {
 		c.drop(c.height() + 1)
 	}
+	data := c.rowOf(height, d)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.first > c.last {

@@ -25,7 +25,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/relay/internal/node/counts"
-	"example.com/relay/protocol/wire"
 )
 
 // The engine's timeouts, before its tempo stretches them. docs/notary.md derives the bound on a verdict from them.
@@ -383,7 +382,7 @@ func (l *Log) keepBlock(block *types.Block, commit *types.Commit) {
 		l.space.settle(time.Now(), l.chain.turnOf(block.ProposerAddress), block.Hash(), len(block.Txs[0]))
 	}
 	l.chain.pass(block)
-	l.chain.save(uint64(block.Height), wire.Encode(&d))
+	l.chain.save(uint64(block.Height), d)
 	l.poke()
 }
 

@@ -87,7 +87,7 @@ func (j *journal) restore(s *cstypes.RoundState) (votes []consensus.Message, err
 	s.Validators = l.chain.validators(l.chain.turn(s.Height, s.Round))
 	s.Votes.SetRound(s.Round + 1)
 	if v.lockedRound >= 0 {
-		data := l.Store.Get(store.Journal.Key(l.id, lockedBlockRow))
+		data := l.chain.resolve(l.Store.Get, uint64(s.Height), l.Store.Get(store.Journal.Key(l.id, lockedBlockRow)))
 		j.locked, err = l.chain.decodeBlock(data)
 		if err != nil {
 			return nil, fmt.Errorf("reading the locked block: %w", errors.Join(err, l.Store.Err()))
@@ -132,8 +132,7 @@ func (j *journal) SignVote(chain string, v *cmtproto.Vote) error {
 	state.votes = append(state.votes, encode(&consensus.VoteMessage{Vote: own}))
 	changes := []store.Change{{Key: store.Journal.Key(l.id, votedRow), Value: wire.Encode(&state)}}
 	if s.LockedBlock != nil && s.LockedBlock != j.locked {
-		block := sure(io.ReadAll(s.LockedBlockParts.GetReader()))
-		changes = append(changes, store.Change{Key: store.Journal.Key(l.id, lockedBlockRow), Value: block})
+		changes = append(changes, l.chain.lock(uint64(v.Height), sure(io.ReadAll(s.LockedBlockParts.GetReader())))...)
 	}
 	if err := j.save(state.signed, changes...); err != nil {
 		return err

@@ -129,7 +129,7 @@ func (l *Log) Kept() (first, last uint64) {
 
 // Entries returns those of a block, if the store can read it.
 func (l *Log) Entries(height uint64) [][]byte {
-	entries, _ := entriesIn(l.Store.Try(store.Blocks.Key(l.id, height)))
+	entries, _ := entriesIn(l.chain.read(l.Store.Try, height))
 	return entries
 }
 

@@ -254,6 +254,7 @@ func TestAnEquivocatorSplitsNobody(t *testing.T) {
 }
 
 func TestLostPacketsOnlyCostTime(t *testing.T) {
+	slow.Medium(t)
 	c, random := newCommittee(t), rand.New(rand.NewPCG(1, 2))
 	c.setLoss(func(int, int, []byte) bool { return random.IntN(4) == 0 })
 	for i := range 8 {
@@ -262,6 +263,7 @@ func TestLostPacketsOnlyCostTime(t *testing.T) {
 }
 
 func TestAnIdleLogMakesNoBlocks(t *testing.T) {
+	slow.Medium(t)
 	c := newCommittee(t)
 	c.commit("only")
 	time.Sleep(4 * proposeTimeout)
@@ -302,6 +304,7 @@ func FuzzPacket(f *testing.F) {
 
 // A member that is behind is often swamped too, and hears every answer late.
 func TestLateBlocksAreStillTaken(t *testing.T) {
+	slow.Medium(t)
 	c := newCommittee(t)
 	c.cut(3)
 	for i := range 5 {

@@ -11,6 +11,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/relay/lab/testkit/memstore"
+	"example.com/relay/lab/testkit/slow"
 )
 
 // votesOf picks one member's votes from a packet.
@@ -26,6 +27,7 @@ func votesOf(member int, c *chain, data []byte) (votes []*types.Vote) {
 // One member is down, so the height waits for another, whose votes are lost from some step on.
 // That one comes back without its journal, and the others repeat to it what it had signed.
 func TestAMemberGoesOnFromVotesThatItHasForgotten(t *testing.T) {
+	slow.Medium(t)
 	for _, disk := range []string{"empty", "old"} {
 		for member := range 3 {
 			for lostFrom := range int32(4) { // The prevote and the precommit of round 0, and then of round 1.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol/wire"
 )
 
@@ -62,6 +63,7 @@ func TestAPauseLeavesLittleToBeRead(t *testing.T) {
 }
 
 func TestAFullBlockIsGivenTimeToArrive(t *testing.T) {
+	slow.Medium(t)
 	simulate(t, func(t *testing.T) {
 		c, failed := newGeneration(t, 7, 0), int32(0)
 		c.commit("first")
@@ -90,6 +92,7 @@ func TestAFullBlockIsGivenTimeToArrive(t *testing.T) {
 }
 
 func TestASlowSpellBuysADeadProposerNoTime(t *testing.T) {
+	slow.Medium(t)
 	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
 		c.commit("first")

@@ -46,6 +46,7 @@ func TestEntriesWaitNoLongerThanTheTimeoutsAllow(t *testing.T) {
 
 // The others decide the block before its turn just before its votes come. It must still be given time to propose.
 func TestAMemberWhoseVotesComeLastIsNotTakenForDead(t *testing.T) {
+	slow.Medium(t)
 	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
 		c.commit("first")
@@ -68,6 +69,7 @@ func TestAMemberWhoseVotesComeLastIsNotTakenForDead(t *testing.T) {
 
 // Slow disks and starved processes look like this too.
 func TestTimeoutsFollowACommitteeThatIsSlowAllOver(t *testing.T) {
+	slow.Medium(t)
 	const delay = 600 * time.Millisecond
 	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
@@ -159,6 +161,7 @@ func (c *committee) waits(member, entries int, every time.Duration) (waits []tim
 
 // A wait for a repeat counts as slow voting. If slow voting put off repeats, each loss would make the next cost more.
 func TestLossesDoNotCompound(t *testing.T) {
+	slow.Medium(t)
 	simulate(t, func(t *testing.T) {
 		const entries = 100
 		c, random := newCommittee(t), rand.New(rand.NewPCG(1, 2))
@@ -226,6 +229,7 @@ func TestASlowSpellIsForgottenThoughProposersAreSkipped(t *testing.T) {
 // Every packet takes 300 ms, which stands for a message and a slow sync, and all seven are honest. Once
 // that has been learned, an entry needs one round. A pause in which nothing has changed must not cost it more.
 func TestASlowCommitteeIsNoSlowerAfterAPause(t *testing.T) {
+	slow.Medium(t)
 	const delay = 300 * time.Millisecond
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError)) // Rounds do keep failing.
 	for _, pause := range []time.Duration{20 * time.Second, 35 * time.Second} {

@@ -162,6 +162,7 @@ func TestOnlyAFirstRoundsBlockMaySkip(t *testing.T) {
 // Two censors, three turns apart, skip to each other and to the honest member before the first. They keep
 // their blocks from that one, so that its round fails and the turn comes straight back.
 func TestCensorsCannotKeepTheTurnByStarvingOneMember(t *testing.T) {
+	slow.Medium(t)
 	const delay, every = 80 * time.Millisecond, 20 * time.Millisecond
 	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
@@ -277,6 +278,7 @@ func TestContraryVotesDoNotEndARoundEarly(t *testing.T) {
 // One member hears nothing for a moment, as when it takes its seat late or stalls. It misses votes, and a turn.
 // Later it has an entry that nobody else has, which must wait for its own turn.
 func TestAMemberThatWasAwayOnceSoonHasTurnsAgain(t *testing.T) {
+	slow.Medium(t)
 	simulate(t, func(t *testing.T) {
 		c := newCommittee(t)
 		c.commit("first")

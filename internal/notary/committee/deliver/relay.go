@@ -17,8 +17,8 @@ import (
 const (
 	// A reminder waits for the others of two carriers' turns, and until the seals have surely been read.
 	remindAfter = 750 * time.Millisecond
-	// A batch that is undecided after remindWithin is left to its ledgers' own questions.
-	remindWithin = 10 * time.Second
+	// A batch that is undecided after RemindWithin is left to its ledgers' own questions.
+	RemindWithin = 10 * time.Second
 	// distrustTime is how long a deputy stands in for a carrier. Each time that it ends, a faulty one can delay a turn's payments by a second.
 	distrustTime = 2 * time.Minute
 	// mostLines keeps a message well within what a link takes.
@@ -27,6 +27,7 @@ const (
 
 // A Relay is one seat's work as a carrier and as a deputy.
 type Relay struct {
+	desk      *Desk
 	committee *protocol.Committee
 	id        protocol.CommitteeID
 	me        int
@@ -58,14 +59,14 @@ type watched struct {
 	settled func() bool // All its payments are decided.
 	sheet   *Sheet
 	carrier int
-	voted   protocol.Instant
+	since   protocol.Instant
 	decided bool // As of the last chores.
 }
 
-// NewRelay returns that of the member with a place.
-func NewRelay(c *protocol.Committee, place int, ledgers *Ledgers, out *node.Outbox) *Relay {
+// NewRelay returns that of a desk's member.
+func NewRelay(d *Desk) *Relay {
 	return &Relay{
-		committee: c, id: c.ID(), me: place, ledgers: ledgers, out: out,
+		desk: d, committee: d.member.Committee, id: d.id, me: d.member.Place, ledgers: d.ledgers, out: d.out,
 		open: map[string]*parcel{}, distrusted: map[post]protocol.Instant{},
 	}
 }
@@ -76,21 +77,41 @@ func (r *Relay) onDuty(carrier int) bool {
 	return (r.me+n-carrier)%n <= r.committee.F()
 }
 
-// Voted takes a batch that this member has voted for, and what tells whether all its payments are decided.
-func (r *Relay) Voted(now protocol.Instant, s *Sheet, carrier int, settled func() bool) {
+// Watch takes a batch that this member has checked, and what tells whether all its payments are decided.
+func (r *Relay) Watch(now protocol.Instant, s *Sheet, carrier int, settled func() bool) {
 	if r.onDuty(carrier) {
-		r.watched = append(r.watched, watched{settled: settled, sheet: s, carrier: carrier, voted: now})
+		r.watched = append(r.watched, watched{settled: settled, sheet: s, carrier: carrier, since: now})
 	}
 }
 
+// Paged takes one that the log has decided without a seal, whether this member acts as its carrier, and each line's verdict.
+func (r *Relay) Paged(s *Sheet, carrier int, acts bool, verdict func(line int) Place) {
+	for _, a := range s.audiences {
+		if !acts && r.distrusted[post{carrier, a.Ledger}] == 0 {
+			continue
+		}
+		for _, to := range r.ledgers.recipients(a.Ledger) {
+			for _, line := range a.Lines {
+				r.desk.Order(verdict(int(line)), to)
+			}
+		}
+	}
+	if acts {
+		s.paged = verdict(len(s.verdicts) - 1)
+	}
+}
+
+// sentPaged reports whether those certificates have left, or will in this round.
+func (r *Relay) sentPaged(s *Sheet) bool { return s.paged.Known() && r.desk.Certified(s.paged) }
+
 // Sealed takes one whose sheet has every member's vote. Send follows in the same round.
-func (r *Relay) Sealed(s *Sheet, carrier int) {
-	if !r.onDuty(carrier) {
+func (r *Relay) Sealed(s *Sheet, carrier int, acts bool) {
+	if acts = acts || carrier == r.me; !acts && !r.onDuty(carrier) || r.sentPaged(s) {
 		return
 	}
 	epoch := s.ballots[0].Votes().Epoch
 	for _, a := range s.audiences {
-		if carrier != r.me && r.distrusted[post{carrier, a.Ledger}] == 0 {
+		if !acts && r.distrusted[post{carrier, a.Ledger}] == 0 {
 			continue
 		}
 		p := r.open[a.Ledger]
@@ -136,12 +157,12 @@ func (r *Relay) Missed(now protocol.Instant, ledger string, carrier int) {
 // Remind is a chore. It sends the reminders that are due.
 func (r *Relay) Remind(now protocol.Instant) {
 	maps.DeleteFunc(r.distrusted, func(_ post, until protocol.Instant) bool { return until <= now })
-	due := slices.ContainsFunc(r.watched, func(w watched) bool { return w.decided && now.Sub(w.voted) >= remindAfter })
+	due := slices.ContainsFunc(r.watched, func(w watched) bool { return w.decided && now.Sub(w.since) >= remindAfter })
 	byCarrier := make([]Notices, len(r.committee.Members))
 	kept := r.watched[:0]
 	for _, w := range r.watched {
 		switch {
-		case w.carrier == r.me && w.sheet.ballots != nil, now.Sub(w.voted) > remindWithin:
+		case w.carrier == r.me && w.sheet.ballots != nil, r.sentPaged(w.sheet), now.Sub(w.since) > RemindWithin:
 		case due && w.decided:
 			byCarrier[w.carrier].AddBatch(w.sheet, false)
 		default:

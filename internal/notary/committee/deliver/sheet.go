@@ -15,6 +15,7 @@ type Sheet struct {
 	tree      protocol.Tree       // A page has none until one is needed.
 	seal      *protocol.Seal      // Nil until there are enough votes, and it is needed.
 	ballots   []*ballot.Ballot
+	paged     Place // Of a batch that this member has taken to all its ledgers from the log: its last verdict there.
 
 	orders []order
 	wanted map[order]bool

@@ -7,6 +7,7 @@ package fastpath
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -30,9 +31,8 @@ const (
 	// severalCallers is more than are likely to hide their batches together.
 	severalCallers = 5
 
-	// A member straggles while a quarter of its last few dozen votes have come lateVote after a quorum's.
-	lateVote    = 150 * time.Millisecond
-	recentVotes = 32
+	// A seal is on time if its last vote comes within lateVote of a quorum's.
+	lateVote = 150 * time.Millisecond
 
 	// A member that has missed absentRounds of this one's is passed over as a carrier.
 	absentRounds = 12
@@ -57,10 +57,10 @@ type Path[B any] struct {
 	heard     []flow.Recent[protocol.Hash, *ballot.Ballot] // By member, and then by root.
 	down      uint64                                       // The set of members whose links have ended since they last voted.
 	open      map[protocol.Hash]*Batch[B]
-	rounds    int                           // In which this member has voted.
-	voted     [protocol.MaxNotaries]int     // What that was when each member was last heard to.
-	late      [protocol.MaxNotaries]float64 // How many of each member's recent votes were.
-	touched   []*Batch[B]                   // Those that have all their votes, as yet unchecked.
+	rounds    int                       // In which this member has voted.
+	voted     [protocol.MaxNotaries]int // What that was when each member was last heard to.
+	unsealed  protocol.Instant          // When it first voted after the last seal that was on time. Zero if it has not.
+	touched   []*Batch[B]               // Those that have all their votes, as yet unchecked.
 	checking  flow.Limit
 	nextCheck protocol.Instant
 	checks    []protocol.Check
@@ -83,19 +83,21 @@ type caller struct {
 
 // A Batch is one that the member votes for.
 type Batch[B any] struct {
-	Of      B
-	Root    protocol.Hash
-	Caller  string
-	Began   protocol.Instant // When the member observed it.
-	Quiet   bool             // No seal is made of its votes, since the ledgers are not sent them.
-	Awaited bool             // The ledgers wait for this member to have its seal.
-	Seal    []*ballot.Ballot // Of every member, once they have all voted.
-	Backing []*ballot.Ballot // Of f+1 members, for the log.
-	Carried bool             // It is on its way there.
+	Of       B
+	Root     protocol.Hash
+	Caller   string
+	Began    protocol.Instant // When the member observed it.
+	Quiet    bool             // No seal is made of its votes, since the ledgers are not sent them.
+	Awaited  bool             // The ledgers wait for this member to have its seal.
+	Seal     []*ballot.Ballot // Of every member, once they have all voted.
+	Backing  []*ballot.Ballot // Of f+1 members, for the log.
+	Carried  bool             // It is on its way there.
+	Offerers uint64           // The set of members that have offered it to the log without a seal.
+	Voters   uint64           // The set of members that have been heard to vote for it,
+	Quorate  protocol.Instant // and when they became a quorum.
 
-	touched bool
-	voters  uint64           // The set of members that have been heard to vote for it,
-	quorate protocol.Instant // and when they became a quorum.
+	touched  bool
+	complete protocol.Instant // When they became all.
 }
 
 // New returns the path of the member with a key.
@@ -165,7 +167,7 @@ func (p *Path[B]) Vote(now protocol.Instant, epoch protocol.Hash, batches []*Bat
 		}
 		wait := life
 		if !b.Quiet {
-			wait = max(MostWait, p.caller(b.Caller).timeout.Value())
+			wait, p.unsealed = max(MostWait, p.caller(b.Caller).timeout.Value()), cmp.Or(p.unsealed, now)
 		}
 		p.timers.Add(b.Began.Add(wait), b)
 	}
@@ -187,11 +189,11 @@ func (p *Path[B]) file(now protocol.Instant, m *protocol.Votes, cast *ballot.Bal
 	for _, root := range m.Roots {
 		p.heard[m.Member].Put(root, cast)
 		b := p.open[root]
-		if b == nil || b.Quiet {
+		if b == nil {
 			continue
 		}
 		// Only a first vote hurries the check, or a forger could have one made for each of its own.
-		if first := p.count(now, b, m.Member); !b.touched && bits.OnesCount64(b.voters) == len(p.heard) {
+		if first := p.count(now, b, m.Member); !b.touched && !b.Quiet && b.complete != 0 {
 			if b.touched, p.touched = true, append(p.touched, b); first && b.Awaited {
 				p.nextCheck = 0
 			}
@@ -201,20 +203,22 @@ func (p *Path[B]) file(now protocol.Instant, m *protocol.Votes, cast *ballot.Bal
 
 // count notes a member's vote for a batch, and reports whether that is its first.
 func (p *Path[B]) count(now protocol.Instant, b *Batch[B], member int) (first bool) {
-	if b.voters&(1<<member) != 0 {
+	if b.Voters&(1<<member) != 0 {
 		return false
 	}
-	if b.voters |= 1 << member; bits.OnesCount64(b.voters) == p.committee.Quorum() {
-		b.quorate = now
+	if b.Voters |= 1 << member; bits.OnesCount64(b.Voters) == p.committee.Quorum() {
+		b.Quorate = now
 	}
-	if p.late[member] *= 1 - 1.0/recentVotes; b.quorate != 0 && now.Sub(b.quorate) > lateVote {
-		p.late[member]++
+	if bits.OnesCount64(b.Voters) == len(p.heard) {
+		b.complete = now
 	}
 	return true
 }
 
-// Straggling reports whether some member's votes keep coming long after the others'.
-func (p *Path[B]) Straggling() bool { return slices.Max(p.late[:len(p.heard)]) > recentVotes/4 }
+// Straggled is for how long every batch has had some vote lacking, false or long after the others.
+func (p *Path[B]) Straggled(now protocol.Instant) time.Duration {
+	return now.Sub(cmp.Or(p.unsealed, now))
+}
 
 // Ready returns the batches that now have their seals, and the members that have sent false signatures.
 // It needs no timer but Due: its timeouts matter only when there is another batch.
@@ -270,6 +274,9 @@ func (p *Path[B]) gather(now protocol.Instant) (sealed []*Batch[B], forgers []in
 			c.timeout.Took(now, now.Sub(b.Began))
 			c.hurry, c.sealed = c.hurry && now.Sub(c.failed) < calmAfter, now
 			sealed = append(sealed, b)
+			if b.complete.Sub(b.Quorate) <= lateVote {
+				p.unsealed = 0
+			}
 			p.close(b)
 		}
 	}

@@ -18,7 +18,8 @@ type Batch struct {
 	Answers     *batch.Batch
 	From        string
 	Quiet       bool // Its wallet expects no seal, so votes for it are only for the log.
-	Gather      bool // Its carrier sends them to the ledgers together.
+	Gather      bool // One member sends the ledgers its verdicts. It has a Sheet.
+	News        bool // Its caller had not submitted them all before.
 	Carrier     int
 	Submissions []Submission
 	Payments    []*Payment           // By line, once all are checked. One that found no room, or was long decided, is nil.
@@ -40,10 +41,13 @@ func (b *Batch) Votable() bool {
 	return b.fast && !slices.ContainsFunc(b.Payments, unobserved) && slices.ContainsFunc(b.Payments, undecided)
 }
 
-// Decided reports whether all its payments are.
+// Decided reports whether all its payments are, of those that the member keeps.
 func (b *Batch) Decided() bool {
-	return !slices.ContainsFunc(b.Payments, func(p *Payment) bool { return !p.verdict.Known() })
+	return !slices.ContainsFunc(b.Payments, func(p *Payment) bool { return p != nil && !p.verdict.Known() })
 }
+
+// Verdict is that of a line, in a batch that the member has voted for.
+func (b *Batch) Verdict(line int) deliver.Place { return b.Payments[line].verdict }
 
 // Promise notes on the disk which observations a vote for a batch will rest on.
 func (o *Observer) Promise(b *Batch) {

@@ -165,7 +165,7 @@ func (q *inquiry) checks() (checks []protocol.Check) {
 // Nor can it unless the caller has been admitted to the fast path.
 func (o *Observer) Submit(now Time, from string, m *protocol.Submit, fast bool) {
 	b := &Batch{
-		From: from, Carrier: m.Carrier, Quiet: !m.Fast, Gather: m.Fast && m.Gather, Submissions: make([]Submission, 0, len(m.Lines)),
+		From: from, Carrier: m.Carrier, Quiet: !m.Fast, Submissions: make([]Submission, 0, len(m.Lines)),
 		sources: []Source{{from, Answers}}, at: o.member.Unread.arrival(m, now.Wall), queued: now.Wall,
 	}
 	o.member.Rounds.submitted(now.Steady, len(m.Lines))
@@ -196,7 +196,7 @@ func (o *Observer) Submit(now Time, from string, m *protocol.Submit, fast bool) 
 		o.loosen(b)
 	}
 	if b.fast = fast && b.unchecked == len(m.Lines); b.fast {
-		b.Sheet = deliver.Batch(b.Answers, *b.audiences)
+		b.Sheet, b.Gather = deliver.Batch(b.Answers, *b.audiences), m.Gather
 	}
 	for first := 0; first < b.unchecked; first += turnAnswers {
 		c := checkable{batch: b, from: first, to: min(first+turnAnswers, b.unchecked)}

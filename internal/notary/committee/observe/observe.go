@@ -2,6 +2,7 @@ package observe
 
 import (
 	"slices"
+	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary/committee/deliver"
@@ -10,6 +11,9 @@ import (
 )
 
 // This file is how a member comes to its one observation of a payment.
+
+// gatherMargin leaves a payment that is near its deadline to every member, so that no wait for a carrier delays a refund.
+const gatherMargin = 450 * time.Millisecond
 
 // Ask takes a caller's question about a payment.
 func (o *Observer) Ask(now Time, by Source, terms *protocol.Terms) {
@@ -111,6 +115,10 @@ func (o *Observer) accept(now Time, sub *Submission) {
 		p.own().ledgers, p.audiences = remember(ledgers, most, sub.ledgers()...), nil
 	}
 	sub.payment = p
+	if !slices.Contains(p.sources, by) {
+		b.News, p.gathered = true, b.Gather && (p.gathered || !p.submitted)
+	}
+	p.gathered = p.gathered && answer.Deadline.Sub(now.Wall) > gatherMargin
 	o.want(p, b.sources...)
 	switch {
 	case !p.verdict.Known():
@@ -121,7 +129,7 @@ func (o *Observer) accept(now Time, sub *Submission) {
 			o.pushAgain(now, sub, p.verdict, []string{wallet.Ledger})
 		}
 		p.repeated = true
-	case o.member.Desk.OnDuty(p.verdict):
+	case !p.gathered && o.member.Desk.OnDuty(p.verdict):
 		o.member.Desk.Push(p.verdict, sub.ledgers()) // It did not know whom to send its vote.
 	}
 	p.submitted, p.credited = true, p.credited || sub.credited

@@ -53,6 +53,7 @@ type Payment struct {
 	held      bool // It has a row among the held acceptances.
 	submitted bool // The receiver's wallet has been heard from.
 	repeated  bool // It has been so again, since the verdict.
+	gathered  bool // It came in a gathered batch, so the ledgers need no endorsement from this member.
 	credited  bool // Its ledger had counted the payment.
 
 	verdict   deliver.Place        // Where it is, once there is one.
@@ -176,6 +177,9 @@ func (p *Payment) Sources() []Source { return p.sources }
 
 // Decided reports whether it has a verdict, from the log or from a seal.
 func (p *Payment) Decided() bool { return p.verdict.Known() }
+
+// Gathered reports whether one member is to take its verdict to the ledgers.
+func (p *Payment) Gathered() bool { return p.gathered }
 
 // Credited reports whether its ledger had counted it.
 func (p *Payment) Credited() bool { return p.credited }

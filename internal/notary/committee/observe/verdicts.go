@@ -74,9 +74,9 @@ func (o *Observer) Settle(p *Payment, verdict deliver.Place) {
 	}
 }
 
-// WaitingLedgers returns those that a verdict's Submits named, unless a fast seal had brought it already.
+// WaitingLedgers returns those that a verdict's Submits named, unless a fast seal had brought it already, or one member is to bring it.
 func (o *Observer) WaitingLedgers(verdict deliver.Place) []string {
-	if p := o.payments.get(verdict.Verdict().Payment); p != nil && p.verdict == verdict {
+	if p := o.payments.get(verdict.Verdict().Payment); p != nil && p.verdict == verdict && !p.gathered {
 		return p.ledgers()
 	}
 	return nil

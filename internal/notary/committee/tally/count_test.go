@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/notary/committee/batch"
 	"example.com/relay/lab/testkit/firms"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -22,6 +23,7 @@ func upgraded(committee *protocol.Committee) *Count {
 
 // Any caller can tell each member of payments that the others have not heard of, until it has no room in the count.
 func TestMembersWithNoRoomStillDecideWhatIsOpen(t *testing.T) {
+	slow.Medium(t)
 	c := upgraded(&protocol.Committee{Members: make([]protocol.Member, 7)})
 	say := func(member, payment int) (*Tally, bool) {
 		b := block{Count: c, maxOpen: MaxOpen, decided: map[protocol.PaymentID]struct{}{}}

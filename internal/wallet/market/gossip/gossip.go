@@ -21,6 +21,8 @@ const (
 
 	// gather is how long news waits for more, so that a reader wakes once for many listings.
 	gather = 100 * time.Millisecond
+	// A large network is slow to route by prices and delays in any case, so they wait longer: a second among 3,000 firms.
+	gatherPerFirm = time.Second / 3000
 	// When a site is lost, every firm has news at once. If that can make no route, it is spread over this time, but for a few in each gather.
 	spread    = 4 * time.Second
 	perGather = 8
@@ -72,7 +74,14 @@ func (s *Spreader) Tell(now protocol.Instant, firm string, h *protocol.Hearsay, 
 	if t.latest, t.from, t.routes = h, from, t.routes || routes; !t.waiting {
 		t.waiting, s.waiting = true, append(s.waiting, t)
 	}
-	s.dueBy(now.Add(gather))
+	s.dueBy(now.Add(s.gather(t.routes || t.serial == 0)))
+}
+
+func (s *Spreader) gather(routes bool) time.Duration {
+	if routes {
+		return gather
+	}
+	return min(max(gather, time.Duration(len(s.topics))*gatherPerFirm), spread/2)
 }
 
 // pay charges for passing a topic on, or else says how long that must wait. The clock may have been set back.
@@ -122,14 +131,14 @@ func (s *Spreader) Ready(now protocol.Instant) {
 
 // number gives a serial to the news whose turn has come.
 func (s *Spreader) number(now protocol.Instant) {
-	room := max(perGather, len(s.topics)/int(spread/gather))
+	room := max(perGather, len(s.topics)/int(spread/s.gather(false)))
 	s.waiting = slices.DeleteFunc(s.waiting, func(t *topic) bool {
 		if !t.routes && t.serial != 0 && room <= 0 {
-			s.dueBy(now.Add(gather))
+			s.dueBy(now.Add(s.gather(false)))
 			return false
 		}
 		if wait := s.pay(now, t); wait > 0 {
-			s.dueBy(now.Add(min(max(wait, gather), Gap)))
+			s.dueBy(now.Add(min(max(wait, s.gather(t.routes)), Gap)))
 			return false
 		}
 		if s.serial++; !t.routes {

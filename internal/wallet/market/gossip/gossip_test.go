@@ -146,3 +146,24 @@ func TestWhenEveryFirmHasNewsAtOnceItIsSpreadOverSomeSeconds(t *testing.T) {
 		t.Errorf("%d of 300 were passed on", len(s.heard))
 	}
 }
+
+func TestInALargeNetworkATrickleOfNewsSharesItsPackets(t *testing.T) {
+	s := newStage()
+	s.Add(s.now, "reader")
+	for i := range 3000 {
+		s.list(fmt.Sprint(i), "", protocol.Listing{})
+	}
+	s.pass(time.Minute)
+	s.heard = nil
+	packets := 0
+	for i := range 100 {
+		before := len(s.heard)
+		s.list(fmt.Sprint(i), "", protocol.Listing{})
+		if s.pass(100 * time.Millisecond); len(s.heard) > before {
+			packets++
+		}
+	}
+	if packets > 10 || len(s.heard) < 90 {
+		t.Errorf("%d listings went in %d packets", len(s.heard), packets)
+	}
+}

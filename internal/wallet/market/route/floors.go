@@ -3,6 +3,7 @@ package route
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/relay/protocol"
@@ -27,7 +28,7 @@ type floors struct {
 }
 
 func (g *Graph[C]) takeFloors(name string, hops int) {
-	f := floors{name: name, source: g.index(name)}
+	f := floors{name: strings.Clone(name), source: g.index(name)}
 	last := make([]floor, len(g.nodes))
 	last[f.source] = floor{reached: true, rate: 1}
 	for range hops {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/relay/protocol"
@@ -66,9 +67,9 @@ type Graph[C any] struct {
 // A node is a ledger.
 type node[C any] struct {
 	at []int // Its labels that nothing beats.
-	// kept has the last route that was found to it, without a filter and with one. If that still serves, its score is the next search's
-	// bound, and the answer is as exact as without it. The best of all is often short of money, and would be no bound for a search that minds that.
-	kept [2]*Route[C]
+	// kept has the last route that was found to it, without a filter, with one, and with tolls. If that still serves, its score is the next
+	// search's bound, and the answer is as exact as without it. The best of all is often short of money, and would be no bound for a search that minds that.
+	kept [3]*Route[C]
 	arcs [][]arc[C] // By the number of edges that may come before. See arcsInto.
 	into []*Edge[C]
 }
@@ -152,6 +153,24 @@ func Reprice[C comparable](g *Graph[C], connector C, pair protocol.Pair) bool {
 	return true
 }
 
+// Retime gives every edge its present delay.
+func (g *Graph[C]) Retime(delay func(*Edge[C]) time.Duration) {
+	for i := range g.nodes {
+		for _, e := range g.nodes[i].into {
+			if d := delay(e); d != e.Delay {
+				e.Delay, g.floors = d, floors{}
+			}
+		}
+	}
+}
+
+// Prepare does the work that all searches from a ledger share, unless that has been done.
+func (g *Graph[C]) Prepare(from string, maxHops int) {
+	if g.floors.name != from || len(g.floors.within) != maxHops {
+		g.takeFloors(from, maxHops)
+	}
+}
+
 func (g *Graph[C]) index(ledger string) int {
 	i, ok := g.ledgers[ledger]
 	if !ok {
@@ -159,7 +178,7 @@ func (g *Graph[C]) index(ledger string) int {
 			g.ledgers = map[string]int{}
 		}
 		i = len(g.nodes)
-		g.ledgers[ledger], g.nodes = i, append(g.nodes, node[C]{})
+		g.ledgers[strings.Clone(ledger)], g.nodes = i, append(g.nodes, node[C]{}) // To keep any part of a query would put all of it on the heap.
 		g.floors = floors{}
 	}
 	return i
@@ -180,13 +199,19 @@ type Query[C any] struct {
 	Usable func(e *Edge[C], out protocol.Amount) bool
 	// Charge, unless nil, is what to add to an edge's delay. It is never negative.
 	Charge func(e *Edge[C]) time.Duration
+	// Toll is likewise, but may grow with the amount that the edge pays out.
+	Toll func(e *Edge[C], out protocol.Amount) time.Duration
 }
 
-func (q *Query[C]) delayOf(e *Edge[C]) time.Duration {
-	if q.Charge == nil {
-		return e.Delay
+func (q *Query[C]) delayOf(e *Edge[C], out protocol.Amount) time.Duration {
+	delay := e.Delay
+	if q.Charge != nil {
+		delay += q.Charge(e)
 	}
-	return e.Delay + q.Charge(e)
+	if q.Toll != nil {
+		delay += q.Toll(e, out)
+	}
+	return delay
 }
 
 // A Route is n-1 edges, and the n amounts on the ledgers that they join. It must not be changed.
@@ -234,11 +259,11 @@ func (g *Graph[C]) search(q *Query[C]) *Route[C] {
 	if q.MaxGaps != nil && *q.MaxGaps < 0 || q.Club != nil && !q.Club.Viable() {
 		return nil
 	}
-	if g.floors.name != q.From || len(g.floors.within) != q.MaxHops {
-		g.takeFloors(q.From, q.MaxHops)
-	}
+	g.Prepare(q.From, q.MaxHops)
 	kept := &g.nodes[to].kept[0]
-	if q.Usable != nil {
+	if q.Toll != nil {
+		kept = &g.nodes[to].kept[2]
+	} else if q.Usable != nil {
 		kept = &g.nodes[to].kept[1]
 	}
 	best, failed := -1, 0.0
@@ -294,9 +319,10 @@ func (q *Query[C]) scoreOf(edges []*Edge[C]) float64 {
 	for i := len(edges) - 1; i >= 0 && ok; i-- {
 		e := edges[i]
 		if ok = q.Usable == nil || q.Usable(e, cost); ok {
+			delay += q.delayOf(e, cost)
 			cost, ok = e.Pair.Price(cost)
 		}
-		delay, gaps, club = delay+q.delayOf(e), gaps+e.Pair.Gap, club.Join(e.Club)
+		gaps, club = gaps+e.Pair.Gap, club.Join(e.Club)
 	}
 	if !ok || q.Club != nil && !club.Join(*q.Club).Viable() || q.MaxGaps != nil && gaps > *q.MaxGaps {
 		return math.Inf(1)
@@ -341,7 +367,7 @@ func (g *Graph[C]) extend(q *Query[C], i int) {
 			continue
 		}
 		e := a.edge
-		next := label[C]{ledger: e.from, hops: l.hops + 1, delay: l.delay + q.delayOf(e), edge: e, next: i}
+		next := label[C]{ledger: e.from, hops: l.hops + 1, delay: l.delay + q.delayOf(e, l.cost), edge: e, next: i}
 		if q.Club != nil {
 			next.club = l.club.Join(e.Club)
 			if !next.club.Viable() {

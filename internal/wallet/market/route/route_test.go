@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -79,6 +80,7 @@ func TestFindsWhatBruteForceFinds(t *testing.T) {
 }
 
 func TestFindsTheCheapestRouteWithinTheGaps(t *testing.T) {
+	slow.Medium(t)
 	dearer := 0
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 1))
@@ -124,6 +126,7 @@ func TestManySlowWaysCannotCrowdOutAQuickOne(t *testing.T) {
 
 // Rates are anything from nothing to double, so many loops gain money.
 func TestFindsWhatBruteForceFindsAmongGainfulLoops(t *testing.T) {
+	slow.Medium(t)
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		ledger := func() string { return fmt.Sprint("L", random.IntN(8)) }

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"strings"
 
+	"example.com/relay/internal/storage/localcopy"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/openpayments/site"
@@ -41,11 +42,13 @@ type Server struct {
 	rows   *state.Store
 	room   *records.Room
 	tokens Tokens
+
+	rotations *localcopy.Notebook
 }
 
 // New returns a server. It must Begin before it serves.
-func New(site *site.Site, rows *state.Store, room *records.Room, tokens Tokens) *Server {
-	return &Server{site, rows, room, tokens}
+func New(site *site.Site, rows *state.Store, room *records.Room, tokens Tokens, rotations *localcopy.Notebook) *Server {
+	return &Server{site, rows, room, tokens, rotations}
 }
 
 // Routes lists what it serves, but for ConsentRoutes.
@@ -88,7 +91,8 @@ func (s *Server) Begin(ctx context.Context) error {
 	var theirs string
 	row, found := records.Get(view, TokensKey, &theirs)
 	if row.Doubted {
-		slog.Warn("the ledger was restored or the wallet's key was stolen, so Open Payments' grants, keys and open incoming payments are suspended: see relay suspended")
+		slog.Warn("the ledger was restored or the wallet's key was stolen, so Open Payments' grants, keys and open incoming payments are suspended: see relay suspended. " +
+			"If the wallet has lost its disk too, a rotated token may be back: have its application make a call before you confirm a grant, or revoke it")
 	} else if theirs == ours {
 		return nil
 	}

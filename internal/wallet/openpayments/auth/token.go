@@ -121,7 +121,8 @@ func (s *Server) manage(r *call.Request, unknown error, f func(*state.Tx, *Grant
 // rotateToken takes a token that has expired too.
 func (s *Server) rotateToken(r *call.Request) (any, error) {
 	answer, unknown := call.Object{}, call.BadRotation("there is no such token")
-	return answer, s.manage(r, unknown, func(t *state.Tx, g *Grant) error {
+	var rotated *Grant
+	err := s.manage(r, unknown, func(t *state.Tx, g *Grant) error {
 		switch {
 		case !s.holds(g, TokenOf(r)) && !s.exchanged(g, TokenOf(r)):
 			return unknown
@@ -130,8 +131,13 @@ func (s *Server) rotateToken(r *call.Request) (any, error) {
 		}
 		t.Vital() // It ends a token.
 		answer["access_token"] = s.accessToken(g, s.exchange(t, g, TokenOf(r)))
+		rotated = g
 		return nil
 	})
+	if err == nil {
+		s.noteRotation(rotated)
+	}
+	return answer, err
 }
 
 func (s *Server) revokeToken(r *call.Request) (any, error) {
@@ -168,13 +174,17 @@ func (s *Server) Authorize(r *call.Request) (*Pass, error) {
 		return p, err
 	}
 	// This ends the time in which the token before can be exchanged for this one.
-	return p, p.Do(r, func(t *state.Tx) error {
+	err = p.Do(r, func(t *state.Tx) error {
 		if p.Grant.Unused {
 			p.Grant.Unused = false
 			p.Grant.Save(t)
 		}
 		return nil
 	})
+	if err == nil {
+		s.noteRotation(p.Grant)
+	}
+	return p, err
 }
 
 // Read runs f on a snapshot in which the pass is still good. It also fails if the pass has ended by the time that

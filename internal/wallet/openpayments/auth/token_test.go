@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
@@ -21,7 +23,7 @@ func TestAReadShowsNothingOnceItsPassHasEnded(t *testing.T) {
 		"the token is rotated": func(t *state.Tx, g *Grant) { g.SetToken("another", time.Now()); g.Save(t) },
 		"the key is withdrawn": func(t *state.Tx, _ *Grant) { SaveKeys(t, "1", nil) },
 	} {
-		s := New(&site.Site{Now: time.Now}, statetest.New(t).Open(), nil, Tokens{})
+		s := New(&site.Site{Now: time.Now}, statetest.New(t).Open(), nil, Tokens{}, OpenRotations(vfs.NewMem(), ""))
 		g := &Grant{Head: records.NewHead(records.Grants, "", "app", time.Now())}
 		do := func(f func(*state.Tx, *Grant)) {
 			if f == nil {

@@ -7,7 +7,7 @@
 //	keys/ACCOUNT.      an account's public keys
 //	tokens             a fingerprint of the tokens with which holders gave their consents and keys
 //	pending/ID         an index of the outgoing payments that have not ended
-//	paid/PAYMENT       an index of the payments that bills have counted
+//	paid/PAYMENT       the bill that has counted a payment, until that is shelved
 //	unread/LIKENESS/ID a payment with no quote, until its maker has read it
 //	repeat/STEM        the payment that a request was taken to repeat
 //	restore            when the ledger was last restored, and whether all that it lost has been counted
@@ -23,6 +23,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -110,6 +111,14 @@ func AccountIn(id string) string {
 	return account
 }
 
+// TimeIn returns the time that follows that.
+func TimeIn(id string) time.Time {
+	_, rest, _ := strings.Cut(id, ".")
+	stamp, _, _ := strings.Cut(rest, "-")
+	micros, _ := strconv.ParseInt(stamp, 16, 64)
+	return time.UnixMicro(micros)
+}
+
 // Digest stands for a secret or a long name.
 func Digest(text string) string {
 	sum := sha256.Sum256([]byte(text))
@@ -173,6 +182,12 @@ func Save(t *state.Tx, r Record) (cost int) {
 	cost = 1 + len(value)/bytesPerUnit
 	h.Index(t, h.chargeKey(), !h.Perishes.IsZero(), charge{h.Holder, cost})
 	return cost
+}
+
+// Shelve takes a bill or a payment to the shelf, with its index.
+func (h *Head) Shelve(t *state.Tx) {
+	t.Shelve(h.Kind.Key(h.ID))
+	t.Shelve(h.Kind.KeyAmong(h.Client, h.ID))
 }
 
 // encodes is false if a thief has given a record a time that JSON can read, and cannot write.

@@ -1,8 +1,6 @@
 package records
 
 import (
-	"strconv"
-	"strings"
 	"time"
 
 	"example.com/relay/internal/wallet/openpayments/call"
@@ -34,9 +32,4 @@ func (r Restore) Save(t *state.Tx) error {
 const Undated = ""
 
 // Follows reports whether an ID was made before the restore.
-func (r Restore) Follows(id string) bool {
-	_, rest, _ := strings.Cut(id, ".")
-	stamp, _, _ := strings.Cut(rest, "-")
-	micros, _ := strconv.ParseInt(stamp, 16, 64)
-	return time.UnixMicro(micros).Before(r.Seen)
-}
+func (r Restore) Follows(id string) bool { return TimeIn(id).Before(r.Seen) }

@@ -134,7 +134,7 @@ func (s *Server) giveUpBills(ctx context.Context, account string, restore record
 
 // recall returns once paidUnrecorded is right about an outgoing payment.
 func (s *Server) recall(ctx context.Context, id string) error {
-	account, view := records.AccountIn(id), s.rows.Peek()
+	account, view := records.AccountIn(id), s.rows.PeekFor(ctx)
 	if _, known := view.Get(records.Payments.Key(id)); known || paidUnrecorded(view, id) || !view.Restored() {
 		return nil
 	}

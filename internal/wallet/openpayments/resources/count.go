@@ -130,7 +130,16 @@ func (s *Server) countFrom(ctx context.Context, after uint64, counted func(throu
 		}
 	}
 	return s.wallet.Follow(ctx, after, keep, func(ended []client.Event, through uint64) error {
-		if err := records.Each(ctx, s.rows, ended, count); err != nil {
+		recalled := ctx
+		for _, e := range ended {
+			var err error
+			if id := strings.TrimPrefix(e.Payment.Key, MemoPrefix); !e.Payment.Incoming {
+				if recalled, err = s.recallOld(recalled, records.Payments, id); err != nil {
+					return err
+				}
+			}
+		}
+		if err := records.Each(recalled, s.rows, ended, count); err != nil {
 			return err
 		}
 		if err := s.giveUpBillsFor(ctx, ended); err != nil {
@@ -167,7 +176,7 @@ func (s *Server) count(t *state.Tx, p *client.Payment) {
 	}
 	delete(b.Accepted, p.ID)
 	if paid {
-		t.Put(PaidPrefix+p.ID, call.Encode(nil))
+		t.Put(PaidPrefix+p.ID, call.Encode(b.ID))
 		b.Received += p.Amount
 		b.Completed = b.Completed || b.Amount != nil && b.Received >= b.Amount.Value
 	}

@@ -60,7 +60,7 @@ func (s *Server) retrieve(ctx context.Context, id string) error {
 	if s.Elsewhere == nil {
 		return nil
 	}
-	if _, has := s.rows.Peek().Get(records.Bills.Key(id)); has {
+	if _, has := s.rows.PeekFor(ctx).Get(records.Bills.Key(id)); has {
 		return s.recount(ctx, id)
 	}
 	if err := s.lookups.Acquire(ctx, 1); err != nil {
@@ -70,6 +70,11 @@ func (s *Server) retrieve(ctx context.Context, id string) error {
 	s.lookups.Release(1)
 	if b == nil || err != nil || b.Expires.Add(records.Grace).Before(s.site.Now()) {
 		return err
+	}
+	if recalled, err := s.recallOld(ctx, records.Bills, id); err != nil {
+		return err
+	} else if _, shelved := s.rows.PeekFor(recalled).Get(records.Bills.Key(id)); shelved { // It must not open again.
+		return nil
 	}
 	// The bill comes first, so that a payment which ends from now on is counted as any other is.
 	err = s.rows.Do(ctx, func(t *state.Tx) error {

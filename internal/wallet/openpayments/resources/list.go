@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 
 	"example.com/relay/internal/flow"
@@ -18,6 +17,8 @@ const (
 	defaultPage = 20
 	maxPage     = 100
 )
+
+var errCursor = call.Invalid("cursor must be from an earlier page of this list")
 
 // list pages through an account's resources, newest first.
 func list[R any, P resource[R]](s *Server, r *call.Request, k records.Kind) (any, error) {
@@ -51,27 +52,27 @@ func listFor[R any, P resource[R]](s *Server, r *call.Request, p *auth.Pass, k r
 		var beyond string
 		if cursor != "" {
 			beyond = index + cursor
-			if _, found := v.Get(beyond); !found || records.AccountIn(cursor) != account {
-				return call.Invalid("cursor must be from an earlier page of this list")
+			if records.AccountIn(cursor) != account {
+				return errCursor
+			}
+			if _, found := v.Get(beyond); !found {
+				if shelved, _, err := s.rows.Fetch(r.Context(), beyond, "", false, 1); err != nil {
+					return err
+				} else if len(shelved) == 0 || shelved[0].Key != beyond {
+					return errCursor
+				}
 			}
 		}
-		// Strangers choose how long their records are. Pages take turns, so that a flood of them has one core at most.
-		s.paging.lock(r.Source)
-		defer s.paging.unlock()
-		if err := r.Context().Err(); err != nil {
-			return err
-		}
-		for row := range v.Scan(index+account+".", beyond, older) {
-			found, err := records.Load[R, P](v, k, strings.TrimPrefix(row.Key, index))
+		return s.scanAll(r, v, k, index, index+account+".", beyond, older, size+1, func(v state.View, id string) bool {
+			found, err := records.Load[R, P](v, k, id)
 			if err != nil { // It was an earlier holder's.
-				continue
+				return true
 			}
-			if more = len(ids) == size; more {
-				break
+			if more = len(ids) == size; !more {
+				ids, views = append(ids, found.Header().ID), append(views, found.view(s.site))
 			}
-			ids, views = append(ids, found.Header().ID), append(views, found.view(s.site))
-		}
-		return nil
+			return !more
+		})
 	})
 	if err == nil && k == records.Payments {
 		if s.checkSuspects(r.Context(), ids...) {

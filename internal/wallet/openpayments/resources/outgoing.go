@@ -127,7 +127,7 @@ func (s *Server) listPayments(r *call.Request) (any, error) {
 
 // getReceipt needs only the URL, which cannot be guessed, so that it can be passed on.
 func (s *Server) getReceipt(r *call.Request) (any, error) {
-	p, err := LoadPayment(s.rows.Peek(), r.PathValue("id"))
+	p, err := LoadPayment(s.rows.PeekFor(r.Context()), r.PathValue("id"))
 	if err != nil {
 		return nil, err
 	} else if p.State != client.Paid {
@@ -179,6 +179,9 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 		p.Quoted = true
 	default:
 		return nil, call.Invalid("give the quoteId of a quote for this wallet address, or else incomingPayment and debitAmount")
+	}
+	if err := s.recallFor(r, records.Payments, p.ID); err != nil {
+		return nil, err
 	}
 	if err := s.recallFirstTry(r.Context(), p, pass.Grant, body.IncomingPayment); err != nil {
 		return nil, err
@@ -241,7 +244,7 @@ func (s *Server) createPayment(r *call.Request) (any, error) {
 
 // recallFirstTry returns once all is counted that a restore may have hidden from a new payment: its own first try, and what its grant has spent.
 func (s *Server) recallFirstTry(ctx context.Context, p *Payment, g *auth.Grant, bill string) error {
-	view := s.rows.Peek()
+	view := s.rows.PeekFor(ctx)
 	if _, known := view.Get(records.Payments.Key(p.ID)); known {
 		return nil
 	}

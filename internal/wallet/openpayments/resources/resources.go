@@ -82,14 +82,14 @@ func (s *Server) Routes() map[string]call.Handler {
 	return map[string]call.Handler{
 		"POST /op/incoming-payments":               s.createBill,
 		"GET /op/incoming-payments":                s.listBills,
-		"GET /op/incoming-payments/{id}":           s.retrieving(s.getBill),
-		"POST /op/incoming-payments/{id}/complete": s.retrieving(s.completeBill),
+		"GET /op/incoming-payments/{id}":           s.recalling(records.Bills, s.retrieving(s.getBill)),
+		"POST /op/incoming-payments/{id}/complete": s.recalling(records.Bills, s.retrieving(s.completeBill)),
 		"POST /op/quotes":                          s.createQuote,
 		"GET /op/quotes/{id}":                      s.getQuote,
 		"POST /op/outgoing-payments":               s.createPayment,
 		"GET /op/outgoing-payments":                s.listPayments,
-		"GET /op/outgoing-payments/{id}":           s.getPayment,
-		"GET /op/outgoing-payments/{id}/receipt":   s.getReceipt,
+		"GET /op/outgoing-payments/{id}":           s.recalling(records.Payments, s.getPayment),
+		"GET /op/outgoing-payments/{id}/receipt":   s.recalling(records.Payments, s.getReceipt),
 	}
 }
 
@@ -100,6 +100,7 @@ func (s *Server) Work(ctx context.Context) {
 	work.Go(func() { Insist(ctx, func() error { return s.follow(ctx) }) })
 	work.Go(func() { s.send(ctx) })
 	work.Go(func() { s.watchArrears(ctx) })
+	work.Go(func() { s.keepShelving(ctx) })
 	work.Wait()
 }
 

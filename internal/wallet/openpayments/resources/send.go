@@ -125,7 +125,7 @@ func (s *Server) settle(ctx context.Context, id string, end client.Payment) erro
 func (s *Server) checkSuspects(ctx context.Context, ids ...string) (changed bool) {
 	ends := map[string]client.Payment{}
 	for _, id := range ids {
-		p, err := LoadPayment(s.rows.Peek(), id)
+		p, err := LoadPayment(s.rows.PeekFor(ctx), id)
 		if err != nil || !p.Suspect || !p.State.Final() {
 			continue
 		}

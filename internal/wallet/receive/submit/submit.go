@@ -110,7 +110,7 @@ func (d *Desk) send(now protocol.Instant, answers []protocol.Response, fast bool
 	m := Sign(now, key, committee, answers)
 	m.Fast = fast && d.market.Whole(committee)
 	// A beat says that packets matter more than one message's delay, but not if that is between continents.
-	m.Gather = m.Fast && d.batches.beat.Every > 0 && d.market.Near(committee)
+	m.Gather = fast && d.batches.beat.Every > 0 && d.market.Near(committee)
 	for i := range committee.Members {
 		if member := d.config.Network.Identified(committee.Members[i].Identity); member != nil {
 			d.out.Send(member.Name, m)

@@ -44,7 +44,9 @@ func (s *Scribe) Attempt(now protocol.Instant, n *notes.Note, slot protocol.Slot
 	*plan = protocol.Plan{
 		Origin: s.config.Name, Terms: *terms, Details: n.Details(s.home), Slot: slot, First: n.Hops[0], Legs: plan.Legs[:0], Readers: plan.Readers[:0],
 	}
-	plan.Annex, _ = s.Annex(n)
+	if plan.Annex, _ = s.Annex(n); plan.Annex != nil && plan.Annex.Parties != nil && last > 0 {
+		plan.Annex.Sent = sent(n)
+	}
 	for i, hop := range n.Hops[:last] {
 		connector := s.config.Network.Member(hop.Payee)
 		if connector == nil || connector.Role != config.Connector {
@@ -67,6 +69,12 @@ func (s *Scribe) Attempt(now protocol.Instant, n *notes.Note, slot protocol.Slot
 	s.stubs.write(s.config, writer, slot.Attempt, n, plan)
 	s.postbox.SetKeys(writer, s.config.Held())
 	return s.postbox.Attempt(plan)
+}
+
+// Expect prepares for letters to a firm.
+func (s *Scribe) Expect(now protocol.Instant, to *config.Member) {
+	s.postbox.SetKeys(s.config.Writer(now), s.config.Held())
+	s.postbox.Expect(s.config.Self().Reader(now), to.Reader(now))
 }
 
 // Leg is the part of the connector that is paid by the i-th hop.

@@ -37,3 +37,12 @@ func (s *Scribe) Annex(n *notes.Note) (_ *protocol.Annex, whole bool) {
 	annex := &protocol.Annex{Parties: private.Parties, Original: n.Dealt().Proof, Name: private.Name}
 	return annex, whole && (annex.Original != nil || n.Order.Options().Returns == protocol.PaymentID{})
 }
+
+// sent describes an attempt to its receiver's provider.
+func sent(n *notes.Note) *protocol.Sent {
+	s := &protocol.Sent{Amount: n.Cost(n.Hops[0].Amount)}
+	for _, hop := range n.Hops[:len(n.Hops)-1] {
+		s.Connectors = append(s.Connectors, hop.Payee)
+	}
+	return s
+}

@@ -12,9 +12,8 @@ type stubs struct {
 	owner  protocol.PublicKey // Of the key with which the last was sealed.
 	key    *protocol.SealingKey
 	plain  []byte
-	// A stub ends with the signature of the receiver's grant. That tells no more than the terms do, which name
-	// the granted key. So it is not encrypted, and a ledger can keep it once for many payments.
-	signature protocol.Signature
+	// A stub ends as the receiver's grant does. That tells no more than the terms do, which name the granted key, so it is not encrypted.
+	grant []byte
 }
 
 func newStubKey(rowKey protocol.Hash) *protocol.SealingKey {
@@ -24,7 +23,8 @@ func newStubKey(rowKey protocol.Hash) *protocol.SealingKey {
 // write gives a plan its stub, which is sealed once the payment has its ID.
 func (s *stubs) write(c *config.Node, writer protocol.PrivateKey, attempt int, n *notes.Note, plan *protocol.Plan) {
 	s.use(c, writer)
-	s.plain, s.signature, plan.Stub = s.writer.Stub(attempt, n), n.Grant.Signature, s
+	s.plain, s.grant = s.writer.Stub(attempt, n)
+	plan.Stub = s
 }
 
 func (s *stubs) use(c *config.Node, writer protocol.PrivateKey) {
@@ -35,21 +35,22 @@ func (s *stubs) use(c *config.Node, writer protocol.PrivateKey) {
 
 // Seal implements protocol.Stub.
 func (s *stubs) Seal(payment protocol.PaymentID) []byte {
-	stub := make([]byte, 0, protocol.TagSize+len(s.plain)+len(s.signature))
-	return append(s.key.Seal(stub, s.plain, protocol.Binding{Payment: payment, Beside: s.signature[:]}), s.signature[:]...)
+	stub := make([]byte, 0, protocol.TagSize+len(s.plain)+len(s.grant))
+	return append(s.key.Seal(stub, s.plain, protocol.Binding{Payment: payment, Beside: s.grant}), s.grant...)
 }
 
 // OpenStub returns the attempt that a stub was sealed for, or no note if it is not ours.
 // It cannot vouch for one under a key that is revoked, since a thief could write that for any account.
 func (s *Scribe) OpenStub(terms *protocol.Terms, stub []byte) (attempt int, n *notes.Note, vouched bool) {
-	end := max(len(stub)-len(protocol.Signature{}), 0)
-	plain, vouched := s.open(stub[:end], protocol.Binding{Payment: terms.ID(), Beside: stub[end:]})
-	attempt, n, err := notes.ReadStub(plain, terms)
-	if err != nil {
-		return 0, nil, false
+	// Only the tag says where the sealed part ends.
+	for end, payment := len(stub)-len(protocol.Signature{}), terms.ID(); end >= max(len(stub)-notes.MaxGrantEnd, 0); end-- {
+		if plain, vouched := s.open(stub[:end], protocol.Binding{Payment: payment, Beside: stub[end:]}); plain != nil {
+			if attempt, n, err := notes.ReadStub(plain, stub[end:], terms); err == nil {
+				return attempt, n, vouched
+			}
+		}
 	}
-	n.Grant.Signature = protocol.Signature(stub[end:])
-	return attempt, n, vouched
+	return 0, nil, false
 }
 
 // An opener is a key that we have sealed under.

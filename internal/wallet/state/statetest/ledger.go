@@ -103,6 +103,16 @@ func (m memory) RowsBeyond(after []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
+func (m memory) RowsBefore(before []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for _, key := range slices.Backward(slices.Sorted(maps.Keys(m))) {
+			if key < string(before) && !yield([]byte(key), m[key]) {
+				return
+			}
+		}
+	}
+}
+
 // A Ledger is Rows for processes that each have a goroutine in place of a core. Its time is that of package time.
 type Ledger struct {
 	t         testing.TB

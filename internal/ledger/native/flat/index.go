@@ -1,0 +1,51 @@
+package flat
+
+import "example.com/relay/protocol"
+
+// An Index reads an entry's commands in any order. It goes through the entry only as far as it has been asked to.
+type Index struct {
+	contents Contents
+	ahead    Reader
+	starts   []start
+	one      Reader // It has the last command that was asked for.
+}
+
+// A start is what a reader knows when it comes to a command.
+type start struct {
+	at, names uint32
+	deadline  protocol.Instant
+}
+
+// NewIndex is for an entry whose bytes never change.
+func NewIndex(c Contents) *Index {
+	x := &Index{contents: c}
+	x.ahead.Begin(c)
+	return x
+}
+
+// Command returns the one with a number, and with all its paths, or nil. It is valid until the next call.
+func (x *Index) Command(number uint32) *Command {
+	r := &x.one
+	if number != 0 && r.command.Number == number && !r.bad {
+		return &r.command
+	}
+	for a := &x.ahead; len(x.starts) < int(number); {
+		s := start{uint32(len(a.all) - len(a.rest)), uint32(len(a.names)), a.deadline}
+		if a.Next() == nil {
+			return nil
+		}
+		x.starts = append(x.starts, s)
+	}
+	if number == 0 {
+		return nil
+	}
+	s := x.starts[number-1]
+	r.Begin(x.contents)
+	// The names that it adds are those that follow already.
+	r.rest, r.names, r.deadline, r.command.Number = r.all[s.at:], x.ahead.names[:s.names], s.deadline, number-1
+	c := r.Next()
+	if r.Unfold(); r.bad {
+		return nil
+	}
+	return c
+}

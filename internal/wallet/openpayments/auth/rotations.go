@@ -1,0 +1,126 @@
+package auth
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"encoding/json"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/storage/localcopy"
+	"example.com/relay/internal/wallet/openpayments/call"
+	"example.com/relay/internal/wallet/openpayments/records"
+	"example.com/relay/internal/wallet/state"
+)
+
+// This file keeps a restore from bringing back the tokens that were rotated in what it has lost. The wallet makes those rotations
+// again, from the rows that it had in memory and from a file. Each record there is a grant's ID, a proof and a rotation, with spaces between.
+
+const (
+	rotationsSize = 64 << 20 // At least the last 100,000 rotations, with each token's first use.
+	readTime      = 30 * time.Second
+)
+
+// OpenRotations returns the file of them in a data folder.
+func OpenRotations(disk vfs.FS, folder string) *localcopy.Notebook {
+	return localcopy.NewNotebook(disk, disk.PathJoin(folder, "rotations"), rotationsSize, "bring back a token that was rotated")
+}
+
+// A rotation is what a grant knows of its latest token.
+type rotation struct {
+	Token   string // Its digest.
+	Expires time.Time
+	Stamp   int64
+	Unused  bool
+}
+
+func (g *Grant) rotation() rotation { return rotation{g.Token, g.TokenExpires, g.Stamp, g.Unused} }
+
+func (r rotation) follows(other rotation) bool {
+	return r.Stamp > other.Stamp || r.Stamp == other.Stamp && other.Unused && !r.Unused
+}
+
+// proofOf keeps a thief of the disk from leaving a token there that outlasts a change of the provider's.
+func (s *Server) proofOf(id string, encoded []byte) []byte {
+	return []byte(s.derive("rotation of " + id + " " + string(encoded)))
+}
+
+// noteRotation comes after a change of token has committed, and before it is answered. A grant without consent ends at a restore anyway.
+func (s *Server) noteRotation(g *Grant) {
+	if g.allowed() {
+		encoded := call.Encode(g.rotation())
+		s.rotations.Add(bytes.Join([][]byte{[]byte(g.ID), s.proofOf(g.ID, encoded), encoded}, []byte(" ")))
+	}
+}
+
+// restorable returns a grant if it is suspended by a restore, and so may have lost a rotation.
+func restorable(v state.View, id string) *Grant {
+	if g, err := LoadGrant(v, id); err == nil && g.Doubted && !g.Suspect && g.State == Issued {
+		return g
+	}
+	return nil
+}
+
+// KeepTokens makes again the rotations that a restore has lost. It is given the rows that this process had before. The grants stay suspended.
+func (s *Server) KeepTokens(ctx context.Context, before []state.View) error {
+	view := s.rows.Peek()
+	if !view.Restored() {
+		return nil
+	}
+	kept, lost := map[string]rotation{}, map[string]rotation{}
+	for row := range view.Scan(allowedPrefix, "", false) {
+		if g := restorable(view, strings.TrimPrefix(row.Key, allowedPrefix)); g != nil {
+			kept[g.ID] = g.rotation()
+		}
+	}
+	if len(kept) == 0 {
+		return nil
+	}
+	consider := func(id string, r rotation) {
+		if r.follows(kept[id]) && r.follows(lost[id]) {
+			lost[id] = r
+		}
+	}
+	for _, rows := range before {
+		for id := range kept {
+			if was, err := LoadGrant(rows, id); err == nil && !was.Suspect {
+				consider(id, was.rotation())
+			}
+		}
+	}
+	s.readRotations(ctx, kept, consider)
+	return records.Each(ctx, s.rows, slices.Sorted(maps.Keys(lost)), func(t *state.Tx, id string) {
+		if g, r := restorable(t.View, id), lost[id]; g != nil && r.follows(g.rotation()) {
+			g.Token, g.TokenExpires, g.Stamp, g.Unused = r.Token, r.Expires, r.Stamp, r.Unused
+			t.Vital()
+			g.Save(t)
+		}
+	})
+}
+
+// readRotations gives what the file has of some grants.
+func (s *Server) readRotations(life context.Context, grants map[string]rotation, take func(id string, r rotation)) {
+	ctx, cancel := context.WithTimeout(life, readTime)
+	defer cancel()
+	found, err := s.rotations.Read(ctx, func(record []byte) bool {
+		id, _, _ := bytes.Cut(record, []byte(" "))
+		_, wanted := grants[string(id)]
+		return wanted
+	})
+	if err != nil && life.Err() == nil {
+		slog.Warn("the disk does not answer, so the restore may bring back a token that was rotated")
+	}
+	for _, record := range found {
+		var r rotation
+		parts := bytes.SplitN(record, []byte(" "), 3)
+		if id := string(parts[0]); len(parts) == 3 && hmac.Equal(parts[1], s.proofOf(id, parts[2])) && json.Unmarshal(parts[2], &r) == nil {
+			take(id, r)
+		}
+	}
+}

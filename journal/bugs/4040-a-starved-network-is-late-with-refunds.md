@@ -1,0 +1,16 @@
+# 4040. A network with a fraction of the CPU that it needs refunds late, and misses some timely acceptances
+
+- State: open
+- Class: E
+- Takes: a sudden load on machines that have under half of the CPU that the beat itself needs
+- Found by: a benchmark
+- Tests: `taskset -c 0-2 relay-lab bench meridian --rate 4000000 --seconds 20`
+
+**How it showed.** On three cores, `meridian` paid 7% of its orders. 1,102 escrows were refunded up to 4 s too late, and one acceptance that was signed 612 ms before its deadline was not paid. At 2 million those were 209 and 5. Every hop of every payment ended alike.
+`regional` twice gave no verdict for 30 s on 32 cores of which the host took over a quarter, before the beat had its present form. Those histories were not kept.
+
+**Cause,** partly traced. In the runs on three cores the notaries did not stall: verdicts took 1.5 s. All the slowest payments waited at one hub, for 10 s. Its leader has the same share of the machine as each of 119 other replicas, and a tenth of all the escrows.
+It then handed over to a follower that seemed much quicker, and the lead came back 3 s later.
+The first second had let in 857 payments, and the network then paid under 150 a second. Lateness made most of the work: of 132 packets a payment, 14 were `Room`, 16 were ledgers' questions and their answers, 12 were consensus, and 11 were proposals.
+
+**What to do meanwhile.** Give a Meridian [four cores or more](../../docs/scale.md#how-much-each-role-needs), and keep hubs' replicas off crowded machines.
