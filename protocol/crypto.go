@@ -27,7 +27,7 @@ type (
 )
 
 // Version names the protocol on links.
-const Version = "relay/4"
+const Version = "relay/5"
 
 // HashDomain begins all that is hashed or signed. It does not follow Version, so IDs and receipts stay good.
 const HashDomain = "relay/2"

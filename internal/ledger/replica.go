@@ -482,7 +482,7 @@ func (m machine) Passing() (bytes, room int) {
 
 // MayKeepLog is false on a disk that is short of space, where only files that are written over can be relied on.
 func (m machine) MayKeepLog() bool {
-	return m.store.Retention == 0 && m.gauge.Level == space.Ample && m.group.Revision() >= roster.ByProof
+	return m.store.Retention == 0 && m.gauge.Level == space.Ample && m.group.Revision() >= roster.KeptLog
 }
 
 func (m machine) Forgotten() uint64 { return m.ageing.floors[0] }

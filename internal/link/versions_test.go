@@ -51,7 +51,7 @@ func TestACallerOfAnEarlierReleaseIsRefusedAndNamed(t *testing.T) {
 			t.Fatal("it was let in")
 		}
 	}
-	log.wantOnce(t, "peer=client ours=relay/4 host=127.")
+	log.wantOnce(t, "peer=client ours=relay/5 host=127.")
 	wantOtherRelease(t, server.Mesh, "client")
 
 	start(t, "client", d, false).send("server", &protocol.Hello{})
@@ -79,7 +79,7 @@ func TestAnAnswererOfAnEarlierReleaseIsNamed(t *testing.T) {
 		client.send("server", &protocol.Hello{})
 		client.expect("server", Down{})
 	}
-	log.wantOnce(t, "peer=server ours=relay/4")
+	log.wantOnce(t, "peer=server ours=relay/5")
 	wantOtherRelease(t, client.Mesh, "server")
 }
 

@@ -21,8 +21,10 @@ const (
 	oldest = 3
 
 	markPrefix = "format-"
-	// drainedMark joins Mark in a replica's folder when a release of relay/4 first takes that. Earlier ones then refuse it.
-	drainedMark = markPrefix + "4.3"
+	// drainedMark joins Mark in a replica's folder when a release of relay/5 first takes that. Earlier ones then refuse it.
+	drainedMark = markPrefix + "4.4"
+	// lastDrainedMark is the same for relay/4.
+	lastDrainedMark = markPrefix + "4.3"
 )
 
 // Mark names a folder's format. It is the name of an empty file, so that it cannot itself be torn.
@@ -100,6 +102,8 @@ func oldMarks(disk vfs.FS, folder string) (old []string, err error) {
 		number, isMark := strings.CutPrefix(name, markPrefix)
 		switch format, _ := strconv.Atoi(number); {
 		case !isMark, format == Format, name == drainedMark:
+		case name == lastDrainedMark:
+			old = append(old, name)
 		case format > Format:
 			return nil, fmt.Errorf("%s has %s, and this program reads only up to %s: upgrade it", folder, name, Mark)
 		case format < oldest:

@@ -177,7 +177,7 @@ def tls_context(folder, side=ssl.PROTOCOL_TLS_CLIENT):
         pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))
     context = ssl.SSLContext(side)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.set_alpn_protocols(["relay/4"])
+    context.set_alpn_protocols(["relay/5"])
     context.load_cert_chain(folder / "key.pem")
     return context
 

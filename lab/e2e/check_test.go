@@ -73,7 +73,7 @@ func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
 	t.expect(2, "relay keygen ledger A/../1 --address 127.0.0.1:1", "letters, digits")
 	t.expect(2, "relay admin relaod C/node.toml", "unknown command")
 	t.run("cmp directory.json before")
-	t.run("relay version && relay completion bash", "links: relay/4", "complete ")
+	t.run("relay version && relay completion bash", "links: relay/5", "complete ")
 }
 
 func TestCheckRefusesAFolderOrAnAddressThatAStartCannotHave(test *testing.T) {

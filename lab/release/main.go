@@ -1,6 +1,6 @@
 // Release builds the archives of a release. The same commit and Go toolchain give the same bytes, on any machine.
 //
-//	go run ./lab/release v4.3 [FOLDER]
+//	go run ./lab/release v4.4 [FOLDER]
 package main
 
 import (
@@ -31,7 +31,7 @@ func main() {
 	log.SetFlags(0)
 	args := append(os.Args[1:], "out/release")
 	if len(args) < 2 || len(args) > 3 || !regexp.MustCompile(`^v\d[\w.+-]*$`).MatchString(args[0]) {
-		log.Fatal("usage, from the top of the tree: go run ./lab/release VERSION [FOLDER], with a version such as v4.3")
+		log.Fatal("usage, from the top of the tree: go run ./lab/release VERSION [FOLDER], with a version such as v4.4")
 	}
 	if err := release(".", args[0], args[1], platforms); err != nil {
 		log.Fatal(err)

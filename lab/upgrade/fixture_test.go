@@ -89,7 +89,7 @@ func check(err error) {
 
 func eachFixture(t *testing.T, test func(t *testing.T, archive string)) {
 	archives := must(filepath.Glob("testdata/*.tar.gz"))
-	if len(archives) < 4 {
+	if len(archives) < 5 {
 		t.Fatalf("the fixtures are missing: %v", archives)
 	}
 	for _, archive := range archives {

@@ -22,7 +22,7 @@ import (
 	"example.com/relay/lab/testkit/slow"
 )
 
-const lastRelease = "f2ee2c13"
+const lastRelease = "9966010b"
 
 // The last release's own program runs a network under load, which is then upgraded well, too soon, or in part.
 func TestAnUpgradeOfARunningNetworkLosesNothing(t *testing.T) {
@@ -120,7 +120,7 @@ func upgradeHalf(l *live) {
 	}
 	l.Stop("japan/2")
 	l.Executable = l.earlier
-	if said, err := l.command("ledger", l.config("japan/2")); err == nil || !strings.Contains(said, "format-4.3") {
+	if said, err := l.command("ledger", l.config("japan/2")); err == nil || !strings.Contains(said, "format-4.4") {
 		l.Errorf("the earlier release takes an upgraded folder: %v: %s", err, said)
 	}
 
@@ -231,7 +231,7 @@ func (l *live) wantOtherRelease(name string, peers ...string) {
 		s, err := l.status(name)
 		log := string(must(os.ReadFile(l.Path(name, local.LogFile))))
 		if !slices.ContainsFunc(peers, func(peer string) bool {
-			return slices.Contains(s.OtherRelease, peer) && strings.Contains(log, "peer="+peer+" ours=relay/4")
+			return slices.Contains(s.OtherRelease, peer) && strings.Contains(log, "peer="+peer+" ours=relay/5")
 		}) {
 			return fmt.Errorf("its status has %v (%v)", s.OtherRelease, err)
 		}

@@ -116,7 +116,7 @@ func (u *user) has(node, folder string) bool {
 // The backups and archives verify, later backups go on from them, and a notary that is restored from its own catches up.
 func TestTheBackupsAndArchivesOfAnEarlierReleaseStayInUse(t *testing.T) {
 	slow.Test(t)
-	for _, release := range []string{"4ac16274", lastRelease} { // Before those, a backup was a copy of the folder, and there were no archives.
+	for _, release := range []string{"4ac16274", "f2ee2c13", lastRelease} { // Before those, a backup was a copy of the folder, and there were no archives.
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			u := open(t, "testdata/"+release+".tar.gz", 10*time.Second, (*user).useBackupsAndArchives)

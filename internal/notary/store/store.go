@@ -22,7 +22,7 @@ type Store interface {
 	// Walk visits the rows from one key up to another, in order, until told to stop. The visitor may neither keep them nor use the store.
 	Walk(from, to []byte, visit func(key, value []byte) (more bool))
 	Drop(from, to []byte) // A Write that deletes all of those.
-	// Upgrade lets this process write rows that the release before format 4.3 cannot read. A notary may go back to that until a ledger has left it.
+	// Upgrade lets this process write rows that the release before format 4.4 cannot read. A notary may go back to that until a ledger has left it.
 	Upgrade()
 	Upgraded() bool
 	Sync() error

@@ -7,7 +7,7 @@ import (
 
 func init() { wire.Stored[packedStub]("wallet stub", 1) }
 
-// A packedStub is from before format 4.3, and has its grant's times in it.
+// A packedStub is from before format 4.4, and has its grant's times in it.
 type packedStub struct {
 	Number      int
 	Attempt     packed

@@ -45,7 +45,7 @@ func decodeExtent(data []byte) extent {
 	return extent{binary.BigEndian.Uint64(data), int64(binary.BigEndian.Uint64(data[8:]))}
 }
 
-// From format 4.3 on, the checkpoint's position follows the extent, in the same form.
+// From format 4.4 on, the checkpoint's position follows the extent, in the same form.
 const extentSize = 20
 
 func (w *witness) write(synced extent, checkpoint Position) error {

@@ -19,8 +19,11 @@ const StrictBook = 2
 // ByProof is the revision from which only proof moves money after a restore, and all else is listed for the operator.
 const ByProof = 3
 
+// KeptLog is the revision from which the history may refer to the log.
+const KeptLog = 4
+
 // Reads is the latest revision that this program reads.
-const Reads = ByProof
+const Reads = KeptLog
 
 // Format names a revision, for people.
 func Format(revision uint64) string { return fmt.Sprint("4.", revision) }
