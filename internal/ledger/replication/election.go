@@ -100,10 +100,8 @@ func (g *Group) tickRaft(passed time.Duration) {
 	case g.leading:
 		g.ledByTick, g.toldDemoted = g.ticks, false
 		g.compareClocks()
-		if !g.outrun() {
-			g.outrunTick = g.ticks
-		}
-		if g.spent() {
+		g.tickRaces()
+		if g.spent() || g.outOfTime() {
 			g.resign()
 		}
 		g.raft.Tick()
@@ -135,7 +133,7 @@ func (g *Group) deafFor(ticks int) bool {
 // says so, or its followers would add their slack to its own. With none, they are standing by then anyway.
 func (g *Group) spent() bool {
 	const grace = silenceTicks - deafTicks
-	return g.slack > 0 && (g.deafFor(max(deafTicks, g.slack)+silenceTicks) || g.stuckFor(max(grace, silenceTicks-g.slack)))
+	return g.slack > 0 && (g.deafFor(max(deafTicks, g.slack)+silenceTicks) || g.stuckFor(g.slack+max(grace, silenceTicks-g.slack)))
 }
 
 // resign tells the followers not to wait for this leader. It gives up nothing, and may yet be heard again first.
@@ -155,20 +153,6 @@ func (g *Group) Following() (names []string) {
 		}
 	}
 	return names
-}
-
-// outrun reports whether enough followers have synced this leader's whole log to be a majority without it.
-func (g *Group) outrun() bool {
-	return g.view.Quorum(func(id uint64) bool { p := g.peer(id); return p != nil && p.acked == g.Log.End() })
-}
-
-// stuck reports whether this replica leads and its disk holds up a ledger that would do better without it.
-// The wait grows with the time that the followers took, or evenly slow disks would unseat every leader.
-func (g *Group) stuck() bool { return g.stuckFor(0) }
-
-func (g *Group) stuckFor(ticks int) bool {
-	patience := max(deafTicks, int(g.CommitBound/TickEvery)) + g.slack + g.outrunTick - g.syncTick
-	return g.leading && g.syncing && g.ticks-g.outrunTick >= patience+ticks
 }
 
 func (g *Group) changeRole(s *raft.SoftState) {

@@ -100,6 +100,7 @@ type Group struct {
 	election
 	handover
 	laggard
+	races
 	quorums  quorums
 	leading  bool
 	commit   uint64
@@ -128,7 +129,6 @@ type Group struct {
 	syncing            bool
 	savingBlock        bool
 	syncTick           int      // When the sync under way began.
-	outrunTick         int      // Since when it has been all that a commit waits for.
 	thisSync, nextSync []func() // What waits for the sync under way, and for the one after.
 	storing            bool     // A job is writing to the store.
 	unsaved            int      // Bytes of log applied since the last checkpoint began.
@@ -319,7 +319,7 @@ func (g *Group) Flush() {
 	g.watchSpares()
 	if g.dirty() && !g.syncing {
 		g.syncing, g.thisSync, g.nextSync = true, g.nextSync, nil
-		g.syncTick, g.outrunTick = g.ticks, g.ticks
+		g.syncTick, g.syncRace = g.ticks, g.endRace
 		g.keeping.syncs++
 		g.beginSync()
 		g.do(g.sync(), func() {

@@ -111,7 +111,7 @@ func (g *Group) tickLaggard() {
 		g.wasted, g.usualCommit, g.syncAt, g.awaited = 0, 0, 0, 0
 		return
 	}
-	if late > paceMargin || g.outdone() {
+	if late > paceMargin || g.outdone() || g.outrunFor(doubtTicks) {
 		g.inquiryTick = g.ticks + inquiryTicks
 	}
 	if g.ticks >= g.inquiryTick {

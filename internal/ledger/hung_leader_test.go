@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+// fillEntry orders enough transfers to fill an entry.
+func (c *cluster) fillEntry() {
+	for i := range 20 {
+		c.member("wallet").do(&protocol.Transfer{Slot: slot("2", fmt.Sprint(c.now, i)), Payee: "3", Amount: 1}, nil)
+	}
+}
+
+// Full entries go on into the log behind a sync that has hung, so the followers keep lacking its end.
+func TestAHungLeaderIsReplacedWithinTheFailoverWhateverItsLoad(t *testing.T) {
+	t.Parallel()
+	loads := map[string][]time.Duration{
+		"light":      nil,
+		"at once":    {0, 10 * ms, 20 * ms, 30 * ms},
+		"steady":     {100 * ms, 200 * ms, 300 * ms, 400 * ms, 500 * ms, 600 * ms, 700 * ms, 800 * ms},
+		"ever rarer": {150 * ms, 600 * ms, 1600 * ms, 3600 * ms, 7600 * ms},
+	}
+	for name, bursts := range loads {
+		for _, trip := range []time.Duration{0, 100 * ms, 180 * ms} {
+			for _, strain := range []time.Duration{0, 20 * ms} {
+				t.Run(fmt.Sprintf("%s, %v apart, strain %v", name, trip, strain), func(t *testing.T) {
+					for seed := range uint64(4) {
+						c := newCluster(t, 3+2*int(seed%2), seed)
+						c.apart = trip / 2
+						c.up().pay(1)
+						c.pass(time.Second + c.upTo(time.Second))
+						for _, h := range c.replicas {
+							c.round(h, "", node.Strain(strain))
+						}
+						hung, start := c.leader(), c.now
+						hung.slowDisk = time.Hour
+						c.member("wallet").do(&protocol.Transfer{Slot: slot("2", "first"), Payee: "3", Amount: 1}, nil)
+						for _, at := range bursts {
+							c.after(at, c.fillEntry)
+						}
+						c.await("another leader", time.Minute, func() bool { return c.leader() != nil && c.leader() != hung })
+						if took, bound := c.now.Sub(start), c.directory.Ledger("L").Bounds().Failover; took > bound {
+							t.Errorf("seed %d: another led after %v, and the bound is %v", seed, took.Round(ms), bound)
+						}
+					}
+				})
+			}
+		}
+	}
+}
