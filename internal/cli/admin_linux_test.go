@@ -40,6 +40,10 @@ func TestAReloadIsNotMisledByANodeThatStartsBetweenItsLooksAtTheLock(t *testing.
 	if _, _, refused := syscall.Syscall(syscall.SYS_FCNTL, data.Fd(), syscall.F_SETLEASE, syscall.F_WRLCK); refused != 0 {
 		t.Skip("this disk has no leases")
 	}
+	// The lease would signal this process. The look that it holds up would then begin again, perhaps after the rename.
+	if _, _, refused := syscall.Syscall(syscall.SYS_FCNTL, data.Fd(), syscall.F_SETOWN, 0); refused != 0 {
+		t.Fatal(refused)
+	}
 	done := make(chan error, 1)
 	go func() { _, err := reload(t.Context(), path, endpoint); done <- err }()
 	for len(done) == 0 {
