@@ -22,7 +22,7 @@ func TestAnOperatorEndsWhatIsInDoubt(test *testing.T) {
 	for _, key := range []string{"first", "second", "paid"} {
 		t.run("relay pay A:1 A:2 100 --mode universal --deadline 10m --no-wait --key " + key)
 		t.await("relay status A:1 "+key+" --json", `"id"`)
-		t.decode(t.run("relay status A:1 "+key+" --json"), &paid)
+		t.read("relay status A:1 "+key+" --json", &paid)
 		t.await("relay offers A:2 --json", paid.ID)
 	}
 	replicas, backups := []string{"A/0", "A/1", "A/2"}, t.TempDir()

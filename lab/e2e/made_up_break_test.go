@@ -79,11 +79,11 @@ func TestSettleAllPaysNoBreakThatAConnectorHasMadeUp(test *testing.T) {
 		Owed int64
 		Paid int64 `json:"from_suspense"`
 	}
-	if t.decode(t.run("relay ledger breaks B --json"), &b); b.Owed != 5000 || b.Paid != 0 {
+	if t.read("relay ledger breaks B --json", &b); b.Owed != 5000 || b.Paid != 0 {
 		t.Fatalf("after --all, %d is owed and the suspense account has paid %d", b.Owed, b.Paid)
 	}
 	t.run("relay ledger settle B "+madeUp.ID().String(), "Closed 1 break")
-	if t.decode(t.run("relay ledger breaks B --json"), &b); b.Paid != 5000 {
+	if t.read("relay ledger breaks B --json", &b); b.Paid != 5000 {
 		t.Errorf("the break was named, and the suspense account has paid %d", b.Paid)
 	}
 }

@@ -107,11 +107,28 @@ func (t terminal) run(line string, phrases ...string) string {
 	return t.expect(0, line, phrases...)
 }
 
-func (t terminal) decode(text string, v any) {
+var logLine = regexp.MustCompile(`(?m)^\d{4}/\d\d/\d\d .*\n`)
+
+// tryRead decodes a command's standard output. It may print nothing else but log lines, as when a slow link changes its route.
+func (t terminal) tryRead(line string, v any) (status int) {
 	t.Helper()
-	if err := json.Unmarshal([]byte(text), v); err != nil {
-		t.Fatalf("%v:\n%s", err, text)
+	var logged bytes.Buffer
+	cmd := t.command(line)
+	cmd.Stderr = &logged
+	output, _ := cmd.Output()
+	if err := json.Unmarshal(output, v); err != nil || len(logLine.ReplaceAll(logged.Bytes(), nil)) > 0 {
+		t.Fatalf("$ %s\n%s%s%v", line, &logged, output, err)
 	}
+	return cmd.ProcessState.ExitCode()
+}
+
+// read is tryRead for a command that must succeed.
+func (t terminal) read(line string, v any) {
+	t.Helper()
+	if status := t.tryRead(line, v); status != 0 {
+		t.Fatalf("$ %s\n%+v\nexit status %d", line, v, status)
+	}
+	t.Logf("$ %s\n%+v", line, v)
 }
 
 func (t terminal) write(name, text string) {

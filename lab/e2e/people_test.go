@@ -100,7 +100,7 @@ func paying(t terminal) {
 	t.run("relay pay kenya:1 japan:1 12 JPY --mode atomic --key rent --memo flat", "will not pay twice", "Paid.")
 	t.expect(1, "relay pay kenya:1 japan:1 13 JPY --key rent", "key_reused")
 	var p client.Payment
-	t.decode(t.run("relay pay kenya:1 japan:1 20 --mode universal --max-cost '21.00 KES' --key tea --json"), &p)
+	t.read("relay pay kenya:1 japan:1 20 --mode universal --max-cost '21.00 KES' --key tea --json", &p)
 	if p.State != client.Paid || p.Mode != client.Universal || p.Cost != 2100 || len(p.Hops) != 2 {
 		t.Errorf("got %+v", p)
 	}
@@ -135,7 +135,7 @@ func offers(t terminal) {
 		t.await("relay offers japan:2", "kenya:2", "5 JPY")
 		t.run("relay balance kenya:2", "994.00 KES, and 6.00 KES locked")
 		var open []client.Payment
-		t.decode(t.run("relay offers japan:2 --json"), &open)
+		t.read("relay offers japan:2 --json", &open)
 		t.run("relay " + c.answer + " japan:2 " + open[0].ID[:6])
 		t.await("relay status kenya:2 "+key, c.outcome)
 	}
@@ -232,7 +232,7 @@ func TestEveryKindOfNodeComesBack(test *testing.T) {
 		t.run("relay pay kenya:1 japan:1 9 --no-wait --deadline 5m --mode " + mode + " --key " + key)
 		t.await("relay offers japan:1", "9 JPY")
 		var offers []client.Payment
-		t.decode(t.run("relay offers japan:1 --json"), &offers)
+		t.read("relay offers japan:1 --json", &offers)
 		for _, name := range victims {
 			n.Kill(name)
 		}

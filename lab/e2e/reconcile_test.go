@@ -90,8 +90,7 @@ func TestLedgersReconcileUnderLoad(test *testing.T) {
 		t.eventually(fmt.Sprint(payments, " more payments"), func() bool { return c.paid.Load() >= goal })
 	}
 	report := func(ledger string) (r breaksReport) {
-		output, _ := t.try("relay ledger breaks --json " + ledger)
-		t.decode(output, &r)
+		t.tryRead("relay ledger breaks --json "+ledger, &r)
 		return r
 	}
 	breaks := func(ledger string) (r breaksReport) {
@@ -210,8 +209,7 @@ func (t terminal) customersHave(n *local.Network, ledger string) (sum int64) {
 
 func (t terminal) connectorHas(n *local.Network, name string) map[string]int64 {
 	var status connector.Status
-	output, _ := t.try("relay liquidity --json " + n.Path(name, local.ConfigFile))
-	t.decode(output, &status)
+	t.tryRead("relay liquidity --json "+n.Path(name, local.ConfigFile), &status)
 	free := map[string]int64{}
 	for _, account := range status.Accounts {
 		free[account.Ledger] = int64(account.Free)

@@ -212,8 +212,7 @@ func TestALedgerAndANotaryAreRestoredFromTheStoreAlone(test *testing.T) {
 	t.run("relay pay A:1 A:4 5 --key last --memo the-last", "Paid.")
 	cursor := func(name string) uint64 {
 		var status admin.Status
-		printed, _ := t.try("relay admin status " + t.settings(name))
-		t.decode(printed, &status)
+		t.tryRead("relay admin status "+t.settings(name), &status)
 		return status.Ledger.Cursor
 	}
 	last := max(cursor("A/0"), cursor("A/1"))

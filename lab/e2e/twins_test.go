@@ -99,8 +99,7 @@ func thawBesideTwin(test *testing.T, role, name string, namedThaws bool) {
 	t.net.Kill("N3")
 	height := func(file string) (sum uint64) {
 		var status admin.Status
-		printed, _ := t.try("relay admin status " + file)
-		t.decode(printed, &status)
+		t.tryRead("relay admin status "+file, &status)
 		for _, seat := range status.Notary.Seats {
 			if sum += seat.Height; seat.Halted || len(seat.Forked) > 0 {
 				t.Errorf("what the two have signed has forked the log: %+v", seat)

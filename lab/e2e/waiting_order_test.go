@@ -66,7 +66,7 @@ func TestARepeatOfAQuoteWithADeadlineGetsItsFirstAnswer(test *testing.T) {
 	t.upAlone()
 	var quotes [2]client.Quote
 	for i := range quotes {
-		t.decode(t.run(fmt.Sprint("relay quote kenya:1 kenya:2 --json ", 25+i)), &quotes[i])
+		t.read(fmt.Sprint("relay quote kenya:1 kenya:2 --json ", 25+i), &quotes[i])
 	}
 	const pay = "relay pay kenya:1 kenya:2 --key rent --deadline 2m --quote "
 	t.run(pay+quotes[0].ID, "Paid.")
@@ -99,7 +99,7 @@ func TestAReturnOfNothingIsRefused(test *testing.T) {
 	t := newTerminal(test)
 	n, call := t.upAlone()
 	var original client.Payment
-	t.decode(t.run("relay pay kenya:1 kenya:2 25 --json"), &original)
+	t.read("relay pay kenya:1 kenya:2 25 --json", &original)
 	for _, path := range []string{"/payments", "/quotes"} {
 		for _, amount := range []string{`"send": 0`, `"amount": 0`, `"send": null`, `"quote": ""`} {
 			order := fmt.Sprintf(`{"key": "back", "sender": "kenya:2", "returns": %q, "min_amount": 1, %s}`, original.ID, amount)
