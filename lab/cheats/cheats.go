@@ -51,6 +51,8 @@ type Will struct {
 	Decide func(Deed)        // Once for each payment that is cheated on.
 	Count  func(what string) // For each thing that a cheat does, such as "claims_forged".
 
+	// InTurn has a notary take its cheats in turn for its votes, so that a short run on real time shows every one.
+	InTurn bool
 	// Censored is the set of committees in which a notary's links have censored a block. Its core
 	// and its links share one. It is nil if the links do not cheat.
 	Censored *sync.Map

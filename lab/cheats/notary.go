@@ -16,7 +16,7 @@ import (
 // payment, and whatever is said of it is made up here and signed with the
 // notary's key. The core goes on taking part in the log, unless Consensus sees to that.
 func Notary(core node.Core, c *config.Node, will Will) node.Core {
-	return &crookedNotary{core: core, config: c, will: will, payments: map[protocol.PaymentID]How{}, leaders: map[string]string{}}
+	return &crookedNotary{core: core, config: c, will: will, payments: map[protocol.PaymentID]How{}, leaders: map[string]string{}, turns: map[bool]int{}}
 }
 
 type crookedNotary struct {
@@ -28,6 +28,7 @@ type crookedNotary struct {
 	payments map[protocol.PaymentID]How // Those that it cheats on.
 	leaders  map[string]string          // By ledger.
 	seats    []*seat
+	turns    map[bool]int // The votes that it has cheated on, by whether it was the carrier.
 }
 
 // A seat is what the core's own entries give away about its place on a committee.

@@ -17,6 +17,10 @@ type poll struct {
 // vote does with a batch as a cheat says.
 func (n *crookedNotary) vote(how How, s *seat, p *poll) {
 	root, carries := p.tree.Root(), p.Carrier == s.latest.Member
+	if wants := n.will.Wants(); n.will.InTurn && how != "" && len(wants) > 0 {
+		how = wants[n.turns[carries]%len(wants)]
+		n.turns[carries]++
+	}
 	votes := protocol.Votes{Committee: p.Committee, Fast: true, Epoch: s.epoch, Roots: []protocol.Hash{root}, Member: s.latest.Member}
 	seal := votes.Seal()
 	votes.Signature = n.config.Key.Sign(seal.Statement(votes.Tree().Root()))

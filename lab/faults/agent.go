@@ -169,6 +169,7 @@ func (a *agent) will() cheats.Will {
 	return cheats.Will{
 		Seed:     a.seed,
 		Censored: &a.censored,
+		InTurn:   true,
 		Wants: func() (wants []cheats.How) {
 			current := a.orders.Load().Cheats
 			for _, l := range current {
