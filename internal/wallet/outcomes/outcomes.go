@@ -50,12 +50,20 @@ type Source struct {
 
 	mu    sync.Mutex
 	place *wallet.Place // Nil until the wallet has one.
+	first uint64        // The furthest cursor of the first.
 	tails []*Tail
 }
 
 // New returns a source that has heard nothing.
 func New(ledger Ledger) *Source {
 	return &Source{ledger: ledger, complaints: rate.Sometimes{Interval: time.Minute}}
+}
+
+// Began is where the ledger was when the wallet caught up, and so before its first order. Call it once a tail is open.
+func (s *Source) Began() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.first
 }
 
 // A Tail has the outcomes beyond some cursor, as they come.
@@ -87,6 +95,9 @@ func (s *Source) Notify(news []any) {
 				t.broken = t.broken || t.begun && (item.Era != s.place.Era || item.Lapses != s.place.Lapses)
 				t.begin(item)
 				t.news.Ring()
+			}
+			if s.place == nil {
+				s.first = item.Furthest
 			}
 			s.place = &item
 		}

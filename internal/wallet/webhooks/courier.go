@@ -36,6 +36,7 @@ type courier struct {
 	source   *outcomes.Source
 	rows     *state.Store
 	names    naming
+	first    bool // It is its poster's first, and has yet to open a tail.
 
 	posting                  sync.WaitGroup
 	changed, setAside, freed node.Bell
@@ -77,9 +78,12 @@ func (c *courier) follow(ctx context.Context) {
 		}
 		c.mu.Lock()
 		if c.known = 2*tail.After + 2; c.rows.Peek().Robbed() { // A thief may have written off what is yet to come.
-			c.owed.OweFrom(c.known)
+			if c.owed.OweFrom(c.known); c.first { // The wallet serves without waiting for us, so some has come already.
+				c.owed.OweFrom(min(c.known, 2*c.source.Began()+2))
+			}
 			c.changed.Ring()
 		}
+		c.first = false
 		c.mu.Unlock()
 		c.setAside.Ring()
 		_ = tail.Drain(ctx, func(ended []client.Event, _ uint64) error { // It fails only when ctx ends.

@@ -87,11 +87,11 @@ func (p *Poster) Run(ctx context.Context) error {
 		} else if err != nil {
 			return fmt.Errorf("webhooks: %w", err)
 		}
-		if !offering {
+		c := newCourier(p.endpoint, p.source, p.rows, names, set)
+		if c.first = !offering; c.first {
 			offering = true
 			offers.Go(func() { p.postOffers(ctx, names) })
 		}
-		c := newCourier(p.endpoint, p.source, p.rows, names, set)
 		c.over = life.Done()
 		p.courier.Store(c)
 		c.run(life)
