@@ -3,7 +3,7 @@
 - State: fixed
 - Class: E
 - Takes: a call within milliseconds of a reload, on a busy machine
-- Found by: CI
+- Found by: CI (G32)
 - Tests: `TestAReloadIsNotAnsweredBeforeItsNewsHasBeenPassedOn`, `TestAReloadGivesOpenPaymentsTheWalletsNewURL`
 
 **How it showed.** `relay admin reload` succeeded, and the next request to Open Payments still got the wallet's old URL. It happened once, under the race detector.

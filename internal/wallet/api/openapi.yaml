@@ -553,6 +553,7 @@ paths:
       description: |
         A transfer, and a payment that the account has received, are found at once. For any other the ledger reads from
         the present back, or from until, so give its day if the history is long.
+        The id of an earlier attempt finds the sender's payment as it is now. An incoming one is pending between its answer and its end.
       parameters:
         - $ref: "#/components/parameters/id"
         - {name: account, in: query, schema: {type: string}, description: "The account to look in. Without it, all that the token can read."}

@@ -3,9 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strconv"
-	"strings"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
@@ -13,7 +11,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// This file finds payments by their IDs, and by filters.
+// This file finds payments by filters.
 
 const (
 	foundPerPage = 50
@@ -37,55 +35,6 @@ func (s *server) walk(r *request, address string, q search.Query, after, before 
 		return page, cmp.Or(err, r.spend(callCost+pageCost*len(page.Escrows)/200))
 	}
 	return q.Walk(r.Context(), s.ledger, read, max(after, since), before, visit)
-}
-
-func (s *server) findByID(r *request) (any, error) {
-	address, id := cmp.Or(r.query("account"), r.customer), strings.ToLower(r.PathValue("id"))
-	if refusal := r.mayUse(address); refusal != nil {
-		return nil, refusal
-	}
-	filter, err := r.filter()
-	if err != nil {
-		return nil, err
-	}
-	q := search.Query{Filter: client.Filter{From: filter.From, Until: filter.Until}}
-	if q.ID.UnmarshalText([]byte(id)) != nil || q.ID == (protocol.PaymentID{}) {
-		return nil, wallet.Refuse(protocol.Malformed, "an id is 64 hexadecimal digits, as in a statement: for a key, ask for /v1/accounts/{account}/payments/{key}")
-	}
-	if err := r.spend(pageCost); err != nil {
-		return nil, err
-	}
-	// In this order, a payment that ends meanwhile is still found.
-	found, err := s.underWayWithID(r, address, q.ID)
-	if err == nil && len(found) == 0 {
-		found, err = s.endedWithID(r, address, q)
-	}
-	if err == nil && len(found) == 0 {
-		err = wallet.Refuse(protocol.NotFound, "no payment of %s has that id", cmp.Or(address, "this wallet's"))
-	}
-	return found, err
-}
-
-func (s *server) underWayWithID(r *request, address string, id protocol.PaymentID) ([]client.Payment, error) {
-	return ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[[]client.Payment]) {
-		found := slices.DeleteFunc(w.UnderWayWithID(id), func(p client.Payment) bool { return !wallet.Concerns(&p, address) })
-		done(found, nil)
-	})
-}
-
-func (s *server) endedWithID(r *request, address string, q search.Query) (found []client.Payment, err error) {
-	if address != "" { // The ledger finds an incoming one by itself.
-		if received, err := s.core.received(r.Context(), address, q.ID.String(), 0); err == nil && (!received.Inherited || r.customer == "") {
-			return []client.Payment{received.Payment}, nil
-		}
-	}
-	err = s.walk(r, address, q, 0, protocol.Present, func(ends []client.Event) bool {
-		for _, e := range ends {
-			found = append(found, e.Payment)
-		}
-		return false
-	})
-	return found, err
 }
 
 // filter reads the one in a query.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/wallet/accounts/holders"
 	"example.com/relay/internal/wallet/customer"
@@ -23,6 +24,19 @@ func (r *Receiver) Received(account string, id protocol.PaymentID, since protoco
 		})
 	}
 	r.withProgress(account, func(b *protocol.Breaks) { read(b.Open && len(b.Unfinished) == len(b.Away)) })
+}
+
+// Held returns an offer whose escrow our ledger holds, unless it is forged or was withdrawn. It is pending if it awaits no answer of its receiver's.
+func (r *Receiver) Held(id protocol.PaymentID) (client.Payment, bool) {
+	o := r.offers[id]
+	if o == nil || !o.in(held) || o.stage == spoiled || o.stage == withdrawing || o.answer == withdrawn {
+		return client.Payment{}, false
+	}
+	p := o.view()
+	if _, open := r.Unanswered(id, ""); !open {
+		p.State = client.Pending
+	}
+	return p, true
 }
 
 // withProgress says how far our ledger has come since its last restore, without its breaks. One that does not say is not Open.

@@ -86,10 +86,10 @@ func (s *Sender) UnderWayTo(ledger string, by protocol.Instant) (n int) {
 	return n
 }
 
-// Attempt returns the payment whose latest attempt has an ID, if our ledger has shown that and it has not ended.
+// Attempt returns the order whose latest attempt has an ID, if it has not ended. Read it by its key for the rest.
 func (s *Sender) Attempt(id protocol.PaymentID) (client.Payment, bool) {
-	if p := s.attempts[id]; p != nil && p.saved != nil && p.saved.Payment.ID == id.String() {
-		return p.saved.Payment, true
+	if p := s.attempts[id]; p != nil {
+		return s.Slots.Ordered(&p.note), true
 	}
 	return client.Payment{}, false
 }
