@@ -74,6 +74,7 @@ type Replica struct {
 	vacancy      *vacancy // Nil as a rule.
 	poll         maystop.Poll
 	polled       protocol.Instant // The time in its log when it began that.
+	archives     archivePoll
 	gauge        space.Gauge
 	shortages    space.Shortages // Of the other replicas, and of notaries.
 	tightPeers   map[string]tightPeer
@@ -304,6 +305,8 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.forgetClock(from)
 	case *maystop.Question:
 		r.answerStanding(from, m)
+	case *archive.Holdings:
+		r.hearHoldings(from, m)
 	case *maystop.Answer:
 		r.hearStanding(from, *m)
 	case *protocol.Witness, *protocol.SignedHead:

@@ -20,6 +20,7 @@ func (r *Replica) AskPeers(poll protocol.Hash) {
 	r.poll.Begin(poll)
 	r.polled = r.book.Now()
 	r.poll.Ask(&r.out, protocol.CommitteeID{}, r.otherVoters())
+	r.AskArchives(poll)
 }
 
 // MayStop says why the ledger could not do without this replica, by the answers since AskPeers, or is nil.
@@ -36,7 +37,7 @@ func (r *Replica) MayStop() error {
 	if votes := len(others) < len(r.group.Voters()); votes && r.gauge.Level == space.Ample && len(others)-len(full) == r.group.Size()/2 {
 		return fmt.Errorf("ledger %s would refuse new work without this node, since these are short of space: %s", r.ledger.ID, strings.Join(full, ", "))
 	}
-	return nil
+	return r.MayRemove([]string{r.name})
 }
 
 func (r *Replica) answerStanding(from string, m *maystop.Question) {

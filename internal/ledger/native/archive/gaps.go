@@ -123,7 +123,7 @@ func (k *Keeper) account(v *View, damaged, found []string, suspects []suspect) (
 func uncovered(spans []span, volumes []segment.Volume) (gaps []span) {
 	for _, s := range spans {
 		for _, v := range volumes {
-			if v.After >= s.Last {
+			if v.After >= s.Last || s.empty() {
 				break
 			}
 			if v.After > s.After {

@@ -91,6 +91,7 @@ type Keeper struct {
 	now, tended Progress
 	fault       error
 	lacks       []span
+	through     uint64   // The cursor up to which lacks is known to be complete.
 	missed      []span   // Cursors that reads have needed, and found no volume for. The peers are asked for those once, with no alarm.
 	missedFor   int      // In ticks. A volume may be away for only a moment.
 	damaged     []string // Volumes that reads have found so. They are fetched again, as if they had never been here.
@@ -208,6 +209,7 @@ type tended struct {
 	more         bool
 	unproven     int
 	lacks        []span
+	through      uint64 // Zero if what is lacking could not be told.
 	sought       int    // How many of the missed spans it knew of,
 	missed       []span // and what is left of those.
 	taken, other error
@@ -241,6 +243,7 @@ func (k *Keeper) tend() {
 		suspects, unsurveyed := k.survey(&v, slices.Concat(lacked, missed), follow)
 		var err error
 		if m.lacks, err = k.account(&v, damaged, found, suspects); err == nil && unsurveyed == nil {
+			m.through = max(v.From, v.Log.Archived())
 			m.unproven, err = k.listUnproven(&v, suspects, m.lacks)
 		}
 		m.other = cmp.Or(m.other, err, unsurveyed)
@@ -253,7 +256,7 @@ func (k *Keeper) tend() {
 func (k *Keeper) hearTended(m tended) {
 	k.stage, k.tended, k.lacks, k.fault = idle, m.Progress, m.lacks, cmp.Or(m.other, m.taken)
 	k.missed = append(m.missed, k.missed[m.sought:]...)
-	k.surveyed, k.unproven = true, m.unproven
+	k.surveyed, k.unproven, k.through = true, m.unproven, m.through
 	if k.fault != nil {
 		k.complain("the archive cannot be written, so old history stays on the replica's own disk", k.fault)
 	}

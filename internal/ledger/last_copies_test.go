@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/protocol"
+)
+
+func (c *cluster) mayRemove(asked, leaving *host) error {
+	asked.replica.AskArchives(protocol.Digest("poll", &c.now))
+	c.pass(3 * TickEvery)
+	return asked.replica.MayRemove([]string{leaving.name})
+}
+
+func (c *cluster) wipe(h *host) {
+	c.kill(h)
+	h.disk = memdisk.New()
+	c.up()
+}
+
+func TestReplicasThatAreReplacedAsSoonAsTheyMayStopKeepTheArchive(t *testing.T) {
+	t.Parallel()
+	c := forgetful(t, 3, 0).up()
+	want := c.payOverTime(60)
+	c.forget()
+	c.apart = 40 * ms // Each volume takes some round trips, so the archive takes far longer than the log.
+	for _, h := range c.replicas {
+		for began := c.now; c.mayStop(h) != nil; {
+			if c.now.Sub(began) > time.Minute {
+				t.Fatalf("%s may never stop: %v", h.name, c.mayStop(h))
+			}
+		}
+		c.wipe(h)
+	}
+	c.pass(20 * time.Second)
+	c.member("wallet").wantHistory("1", want)
+}
+
+func TestAReplicaIsNeededUntilAMajorityHaveItsArchive(t *testing.T) {
+	t.Parallel()
+	c := forgetful(t, 3, 0).up()
+	c.payOverTime(5)
+	c.forget()
+	first, second, last := c.replicas[0], c.replicas[1], c.replicas[2]
+	back := c.moveVolumes(second, last)
+	c.wipe(first)
+	c.pass(5 * time.Second)
+	for what, err := range map[string]error{"stop": c.mayStop(second), "be removed": c.mayRemove(last, second)} {
+		if err == nil || !strings.Contains(err.Error(), "lack some: "+first.name) {
+			t.Errorf("while %s lacks volumes, another that asks whether it may %s is told: %v", first.name, what, err)
+		}
+	}
+	if err := c.mayStop(first); err != nil {
+		t.Errorf("the replica that lacks them is needed: %v", err)
+	}
+	back()
+	c.pass(10 * time.Second)
+	if err := c.mayRemove(last, second); err != nil {
+		t.Errorf("once it has fetched them: %v", err)
+	}
+}
+
+// So it is after a restore with no archive.
+func TestVolumesThatNoReplicaHasHadKeepNoneFromGoing(t *testing.T) {
+	t.Parallel()
+	c := forgetful(t, 3, 0).up()
+	c.payOverTime(5)
+	c.forget()
+	c.horizon = time.Hour
+	for _, h := range c.replicas {
+		c.kill(h)
+		must(t, h.disk.RemoveAll("/data/archive"))
+	}
+	c.up().pass(5 * time.Second)
+	asked, leaving := c.replicas[0], c.replicas[1]
+	if err := c.mayRemove(asked, leaving); err != nil || !asked.replica.Status().ArchiveLacks {
+		t.Errorf("it lacks volumes: %v, and another's removal is told: %v", asked.replica.Status().ArchiveLacks, err)
+	}
+	if c.kill(leaving); c.mayRemove(asked, leaving) == nil {
+		t.Error("a silent replica is taken to lack them too")
+	}
+}
