@@ -21,6 +21,7 @@ func (s *server) listen(c *config.Node) (*http.Server, error) {
 	open.HandleFunc("/v1/", s.desk())
 	private.HandleFunc("GET /counts", s.serveCounts)
 	private.HandleFunc("GET /may-stop", s.serveMayStop)
+	private.HandleFunc("GET /may-remove", s.serveMayRemove)
 	private.HandleFunc("POST /wind-up/{committee}", s.serveWindUp)
 	return listen(c.Admin.Listen, open)
 }

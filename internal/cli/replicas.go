@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -43,6 +44,7 @@ func replicasCommand() *cobra.Command {
 With flags it first signs the ledger's next entry, adds that to the replica's
 directory, reloads the replica, and waits until the ledger has made the change.
 The other nodes hear of it by themselves. If it is cut short, run it again.
+A removal also waits until a majority of the voters have the replica's archive.
 
 To add a replica, use "relay keygen ledger".`,
 		Example: "  relay ledger replicas kenya.a/node.toml --voter kenya/d --remove kenya/c",
@@ -116,7 +118,7 @@ func checkSite(site string) error {
 	return nil
 }
 
-// change removes a replica in two steps. Its links end when it leaves the entry, and until it has lost its vote the ledger may need that.
+// change removes a replica in two steps. Its links end when it leaves the entry, and until then the ledger may need its vote or its archive.
 func (r *reshuffle) change(ctx context.Context) error {
 	_, err := r.status(ctx)
 	stopped := absent(err) && !r.endpoint.Running()
@@ -144,6 +146,9 @@ func (r *reshuffle) change(ctx context.Context) error {
 	}
 	if err == nil {
 		err = r.await(ctx, serial)
+	}
+	if err == nil && len(r.removed) > 0 {
+		err = r.awaitArchives(ctx)
 	}
 	if err == nil && len(r.removed) > 0 {
 		serial, err = r.publish(func(d *directory.Draft) {
@@ -210,6 +215,21 @@ func (r *reshuffle) await(ctx context.Context, serial uint64) error {
 	})
 	if err != nil {
 		return fmt.Errorf("the entry is signed, and the ledger will follow it once every new voter is up and has caught up, and a majority of the old are up: %w", err)
+	}
+	return nil
+}
+
+// awaitArchives waits while the others may still be fetching from the replicas that are to be removed.
+func (r *reshuffle) awaitArchives(ctx context.Context) error {
+	var why error // The replica's last word, which a call that runs out of time must not hide.
+	err := until(ctx, func(ctx context.Context) error {
+		if err := r.endpoint.MayRemove(ctx, r.removed); err == nil || why == nil || ctx.Err() == nil {
+			why = err
+		}
+		return why
+	})
+	if err != nil {
+		return fmt.Errorf("the vote is taken away, but nothing is removed yet: keep %s running, and run this again: %w", strings.Join(r.removed, " and "), err)
 	}
 	return nil
 }
