@@ -33,6 +33,8 @@ const (
 	MaxMessage = 4 << 20
 	// FullBatch is the size at which a batch waits no longer, since more company would save next to nothing.
 	FullBatch = 64 << 10
+	// MaxBurst is how much a core may have on its way to one peer, and leave ample room for its other messages.
+	MaxBurst = maxQueue / 2
 
 	usualSize  = 1 << 10  // Of a message that is yet to be encoded.
 	maxQueue   = 32 << 20 // Unsent bytes, beyond which a slow reader is cut off.
