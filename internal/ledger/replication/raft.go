@@ -13,6 +13,7 @@ import (
 
 	"example.com/relay/internal/ledger/replication/raftlog"
 	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/node/counts"
 )
@@ -55,9 +56,9 @@ func (g *Group) join(leaderless bool) {
 		ID: g.id, Storage: storage{g.Log, g}, Applied: g.commit, Logger: silent,
 		HeartbeatTick: heartbeatTicks, ElectionTick: quorumTicks, PreVote: true, CheckQuorum: true,
 		DisableProposalForwarding: true, MaxSizePerMsg: uint64(g.ChunkBytes), MaxCommittedSizePerReady: math.MaxInt64,
-		// Enough for a minute of entries, so that slow acknowledgements do not
-		// slow the flow. The link cuts off a follower that really is not reading.
-		MaxInflightMsgs: 8192,
+		// Enough for a minute of entries, so that slow acknowledgements do not slow the flow.
+		// Raft sends a follower all that it lacks at once, up to these, and a link that is given too much ends.
+		MaxInflightMsgs: 8192, MaxInflightBytes: link.MaxBurst,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("replication: raft refuses its settings: %v", err))
