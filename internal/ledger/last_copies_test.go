@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/relay/internal/ledger/native/archive"
 	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/protocol"
 )
@@ -82,4 +84,20 @@ func TestVolumesThatNoReplicaHasHadKeepNoneFromGoing(t *testing.T) {
 	if c.kill(leaving); c.mayRemove(asked, leaving) == nil {
 		t.Error("a silent replica is taken to lack them too")
 	}
+}
+
+func TestAFetchDoesNotWaitForPeersThatHaveBeenRemoved(t *testing.T) {
+	t.Parallel()
+	c := forgetful(t, 3, 0).up()
+	c.payOverTime(60)
+	c.forget()
+	c.apart = 40 * ms
+	removed, fetching := c.replicas[0], c.replicas[2]
+	c.wipe(fetching)
+	c.await("its first volume", 10*time.Second, func() bool { return len(fetching.volumes()) > 0 && fetching.replica.Status().ArchiveLacks })
+	c.link(removed, fetching).held = true
+	c.editView = func(v *archive.View) {
+		v.Peers = slices.DeleteFunc(v.Peers, func(name string) bool { return name == removed.name })
+	}
+	c.await("the rest", 15*time.Second, func() bool { return !fetching.replica.Status().ArchiveLacks })
 }

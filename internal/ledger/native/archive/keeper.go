@@ -163,7 +163,8 @@ func (k *Keeper) Tick(p Progress) {
 			k.tend()
 		}
 	case fetching:
-		if k.fetch.waited++; k.fetch.waited >= pieceTicks {
+		// No link ends for a peer that has been removed from the ledger.
+		if k.fetch.waited++; k.fetch.waited >= pieceTicks || !slices.Contains(k.View().Peers, k.fetch.peers[0]) {
 			k.nextPeer()
 		}
 	}
