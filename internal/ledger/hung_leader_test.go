@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -50,6 +51,33 @@ func TestAHungLeaderIsReplacedWithinTheFailoverWhateverItsLoad(t *testing.T) {
 					}
 				})
 			}
+		}
+	}
+}
+
+// A slow leader hands over, and a hung one resigns. No disk may fall between the two.
+func TestALeaderIsReplacedWhereverItsDiskLiesBetweenSlowAndHung(t *testing.T) {
+	slow.Medium(t)
+	t.Parallel()
+	for _, full := range []bool{false, true} {
+		for _, trip := range []time.Duration{0, 100 * ms} {
+			t.Run(fmt.Sprintf("full entries %v, %v apart", full, trip), func(t *testing.T) {
+				for delay := 300 * ms; delay < 4*time.Second; delay += max(50*ms, delay/12) {
+					c := newCluster(t, 3, uint64(delay))
+					c.apart, c.trace = trip/2, nil
+					c.up().steady(time.Second)
+					laggard, start := c.leader(), c.now
+					laggard.slowDisk = delay
+					for (c.leader() == nil || c.leader() == laggard) && c.now.Sub(start) < 20*time.Second {
+						if c.steady(60 * ms); full {
+							c.fillEntry()
+						}
+					}
+					if took := c.now.Sub(start); took > 3*time.Second {
+						t.Errorf("with syncs of %v, another led after %v", delay.Round(ms), took.Round(ms))
+					}
+				}
+			})
 		}
 	}
 }

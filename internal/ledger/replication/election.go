@@ -101,7 +101,7 @@ func (g *Group) tickRaft(passed time.Duration) {
 		g.ledByTick, g.toldDemoted = g.ticks, false
 		g.compareClocks()
 		g.tickRaces()
-		if g.spent() || g.outOfTime() {
+		if g.resigned() {
 			g.resign()
 		}
 		g.raft.Tick()
@@ -135,6 +135,8 @@ func (g *Group) spent() bool {
 	const grace = silenceTicks - deafTicks
 	return g.slack > 0 && (g.deafFor(max(deafTicks, g.slack)+silenceTicks) || g.stuckFor(g.slack+max(grace, silenceTicks-g.slack)))
 }
+
+func (g *Group) resigned() bool { return g.spent() || g.outOfTime() }
 
 // resign tells the followers not to wait for this leader. It gives up nothing, and may yet be heard again first.
 func (g *Group) resign() {

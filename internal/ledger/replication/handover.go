@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/relay/internal/ledger/replication/roster"
 )
@@ -19,6 +20,7 @@ type handover struct {
 	heir     *peer  // Nil unless this replica leads, and is handing over.
 	handedAt uint64 // The end of the log when it last began to.
 	handTick int    // When it may next try.
+	hasty    bool   // Its disk is slow, and its heir has yet to be told to stand.
 }
 
 // Stop has this replica give up the lead, and stand no more. It goes on voting.
@@ -59,9 +61,17 @@ func (g *Group) mayHandOver() bool { return g.leading && g.heir == nil && g.tick
 
 func (g *Group) handTo(heir *peer) {
 	slog.Info("handing over the lead", "to", heir.name)
-	g.heir, g.handedAt, g.handTick = heir, g.Log.End().Index, g.ticks+handTicks
+	g.heir, g.handedAt, g.handTick, g.hasty = heir, g.Log.End().Index, g.ticks+handTicks, false
 	g.raft.TransferLeader(heir.id)
 	g.drainRaft()
+}
+
+// hastenHeir has it stand as soon as it has the whole log. Raft would hear of that only after one more of this leader's slow syncs.
+func (g *Group) hastenHeir() {
+	if g.hasty && g.leading && g.hasAcked(g.heir, g.Log.End().Index) && g.Log.Synced() < g.Log.End().Index {
+		g.hasty = false
+		g.sendRaft(g.heir, &Raft{Type: uint8(pb.MsgTimeoutNow), Term: g.Term()})
+	}
 }
 
 // tickHandover goes back to work if raft has given the handover up.

@@ -14,6 +14,7 @@ import (
 
 const (
 	// A leader hands over once it has wasted mostWaste, less a third of the time that has passed. One stall counts for half at most.
+	// Time beyond that in a sync is not forgiven either, and a very long one counts for two thirds. Or the longest would never mount up.
 	mostWaste = 500 * time.Millisecond
 	// It wastes time if it takes twice what a follower would, and a margin. That for the line and the processor
 	// leaves room for a sound leader's rounds at its top rate, of which an idle follower knows nothing.
@@ -40,9 +41,8 @@ type laggard struct {
 	tickAt       protocol.Instant
 	late         time.Duration // How late its ticks have lately been.
 
-	syncAt, ackedAt protocol.Instant // When the sync under way began, and when only that was lacking for a commit.
-	syncedAt        protocol.Instant // When the last one ended.
-	quickest        *peer            // Whose acknowledgement that was.
+	syncAt   protocol.Instant // When the sync under way began, or zero if it has none of this leader's entries.
+	syncedAt protocol.Instant // When the last one ended.
 
 	awaited     uint64 // The entry that is being timed, or zero.
 	awaitedAt   protocol.Instant
@@ -62,14 +62,27 @@ type pulse struct {
 	crowding       node.Crowding
 }
 
-func (g *Group) beginSync() { g.syncAt, g.ackedAt = g.now, 0 }
+func (g *Group) beginSync() {
+	if g.syncAt = 0; g.Log.Synced() < g.syncRace.index {
+		g.syncAt = g.now
+	}
+}
 
 // noteAck follows a peer's word that it has synced more of this leader's log.
 func (g *Group) noteAck(from *peer) {
-	if !g.leading || g.syncAt == 0 || g.ackedAt != 0 || !g.backed(func(p *peer) bool { return p.acked == g.Log.End() }) {
-		return
+	for _, r := range []*race{&g.endRace, &g.syncRace} {
+		if g.leading && r.quickest == nil && g.backed(func(p *peer) bool { return g.hasAcked(p, r.index) }) {
+			r.ackedAt, r.quickest = g.now, from
+		}
 	}
-	g.ackedAt, g.quickest = g.now, from
+}
+
+// syncWait is for how long the sync under way has been all that a commit lacks.
+func (g *Group) syncWait() time.Duration {
+	if !g.leading || g.syncAt == 0 || g.syncRace.quickest == nil {
+		return 0
+	}
+	return g.now.Sub(max(g.syncRace.ackedAt, g.syncAt))
 }
 
 // timeCommits times one entry after another.
@@ -89,12 +102,17 @@ func (g *Group) timeCommits() {
 }
 
 func (g *Group) endSync() {
-	if waited := g.now.Sub(g.ackedAt); g.leading && g.ticks >= g.heirTick && g.ackedAt != 0 && waited > g.ackedAt.Sub(g.syncAt)+diskMargin+waitsPerRound*g.strain {
-		if g.waste(min(g.now.Sub(g.syncedAt).Abs(), 2*waited), g.quickest, "disk") { // Commands have also waited for it to begin.
-			g.heirTick = g.ticks + excuseTicks // Its heir may prove too slow to be elected.
+	r, waited := &g.syncRace, g.syncWait()
+	if waited > 0 && g.ticks >= g.heirTick && g.now.Sub(g.syncAt) > 2*r.ackedAt.Sub(r.sentAt).Abs()+diskMargin+waitsPerRound*g.strain {
+		lost := min(g.now.Sub(g.syncedAt).Abs(), 2*waited, mostWaste/2) // Commands have also waited for it to begin.
+		// Its followers have had nothing to answer, if it has fallen silent meanwhile.
+		fit := func(id uint64) bool { p := g.peer(id); return g.fit(id) || g.hasAcked(p, r.index) && !p.lost }
+		if g.waste(max(lost, min(waited, mostWaste)*2/3), r.quickest, "disk", fit) {
+			g.heirTick, g.hasty = g.ticks+excuseTicks, true // Its heir may prove too slow to be elected.
+			g.hastenHeir()
 		}
 	}
-	g.syncedAt = g.now
+	g.syncAt, g.syncedAt = 0, g.now
 }
 
 func (g *Group) tickLaggard() {
@@ -107,7 +125,10 @@ func (g *Group) tickLaggard() {
 	if g.Beat < protocol.LongestLedgerBeat/2 {
 		g.unloadedTick = g.ticks
 	}
-	if g.wasted = max(g.wasted-(TickEvery+late)/3, 0); !g.leading {
+	if g.syncWait() <= mostWaste/2 {
+		g.wasted = max(g.wasted-(TickEvery+late)/3, 0)
+	}
+	if !g.leading {
 		g.wasted, g.usualCommit, g.syncAt, g.awaited = 0, 0, 0, 0
 		return
 	}
@@ -120,14 +141,14 @@ func (g *Group) tickLaggard() {
 		}
 		return
 	}
-	heir, trip := g.soundest(), g.trip()
+	heir, trip, gap := g.soundest(), g.trip(), min(gap, mostWaste/2)
 	if g.now.Sub(g.pulsedAt).Abs() >= g.pulseGap() {
 		g.takePulses()
 	}
 	switch {
 	case heir == nil:
-	case late > 2*heir.slowness+paceMargin && g.waste(gap, heir, "processor"), trip > 2*heir.slowness+paceMargin && g.waste(gap, heir, "line"),
-		g.machine().Exceeds(heir.crowding) && g.waste(gap, heir, "machine"):
+	case late > 2*heir.slowness+paceMargin && g.waste(gap, heir, "processor", g.fit), trip > 2*heir.slowness+paceMargin && g.waste(gap, heir, "line", g.fit),
+		g.machine().Exceeds(heir.crowding) && g.waste(gap, heir, "machine", g.fit):
 		g.excuseTick = g.ticks + excuseTicks
 	}
 }
@@ -151,9 +172,9 @@ func (g *Group) outdone() bool {
 }
 
 // waste reports whether it has begun to hand over. The others must be able to commit without this replica.
-func (g *Group) waste(d time.Duration, heir *peer, slow string) bool {
-	g.wasted = min(g.wasted+min(d, mostWaste/2), mostWaste)
-	others := func(id uint64) bool { return id != g.id && g.fit(id) }
+func (g *Group) waste(d time.Duration, heir *peer, slow string, fit func(id uint64) bool) bool {
+	g.wasted = min(g.wasted+d, mostWaste)
+	others := func(id uint64) bool { return id != g.id && fit(id) }
 	if g.wasted < mostWaste || !g.mayHandOver() || !g.view.Quorum(others) || !others(heir.id) || !g.view.Counts(heir.id) || !g.view.Stays(heir.id) {
 		return false
 	}

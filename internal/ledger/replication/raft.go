@@ -166,7 +166,9 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 		m.At.Index = max(m.At.Index, end.Index)
 	}
 	switch {
-	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && (g.deaf() || g.stuck()):
+	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && (g.deaf() || g.resigned()):
+	case (kind == pb.MsgHeartbeat || kind == pb.MsgApp && len(m.Entries) == 0) && g.stuckFor(g.slack):
+		// Its few entries still go. If its sync does end, the followers would be slow to get those, and so seem no better than it.
 	case g.withhold(to, m):
 	case (kind == pb.MsgApp || kind == pb.MsgSnap) && !to.fed && !g.counts(to.id):
 	case kind == pb.MsgApp && g.heavyProbe(to, m):
@@ -238,6 +240,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	if m.kind() == pb.MsgAppResp && !m.Reject && m.Term == g.Term() && (from.acked.Term < m.Term || from.acked.Index < m.At.Index) {
 		from.acked = raftlog.Position{Index: m.At.Index, Term: m.Term}
 		g.noteAck(from)
+		g.hastenHeir()
 	}
 	switch kind, current := m.kind(), m.Term >= g.Term(); {
 	case kind == pb.MsgSnap && m.Handed:

@@ -1,5 +1,7 @@
 package replication
 
+import "example.com/relay/protocol"
+
 // A leader commits only what is on its own disk. If that hangs, its followers still hear from it, so it must notice by itself.
 // It compares its sync with theirs of the same entries. What it has logged since is no evidence: under load they always lack some.
 // Nothing in this file bears on safety.
@@ -15,7 +17,10 @@ const (
 type race struct {
 	index      uint64
 	sentTick   int
-	behindTick int // When too few of them last had it.
+	behindTick int // When too few of them last had it to be a majority by themselves.
+
+	sentAt, ackedAt protocol.Instant // The latter is when a commit first lacked only the leader's sync,
+	quickest        *peer            // and this is whose acknowledgement that was.
 }
 
 type races struct {
@@ -23,13 +28,13 @@ type races struct {
 	syncRace race // To the end of the sync under way.
 }
 
+func (g *Group) hasAcked(p *peer, index uint64) bool {
+	return p != nil && p.acked.Term == g.Term() && p.acked.Index >= index
+}
+
 func (g *Group) tickRaces() {
 	for _, r := range []*race{&g.endRace, &g.syncRace} {
-		has := func(id uint64) bool {
-			p := g.peer(id)
-			return p != nil && p.acked.Term == g.Term() && p.acked.Index >= r.index
-		}
-		if !g.view.Quorum(has) {
+		if !g.view.Quorum(func(id uint64) bool { return g.hasAcked(g.peer(id), r.index) }) {
 			r.behindTick = g.ticks
 		}
 	}
@@ -40,10 +45,8 @@ func (g *Group) outrunFor(ticks int) bool {
 	return g.leading && g.syncing && g.ticks-max(g.syncTick, g.ledTick) >= ticks && g.syncRace.behindTick < g.ticks
 }
 
-// stuck reports whether this replica leads and its disk holds up a ledger that would do better without it.
-func (g *Group) stuck() bool { return g.stuckFor(g.slack) || g.outOfTime() }
-
-// stuckFor allows twice what the followers' disks took besides, or evenly slow disks would unseat every leader.
+// stuckFor reports whether this leader's disk has for so long held up a ledger that would do better without it.
+// It allows twice what the followers' disks took besides, or evenly slow disks would unseat every leader.
 func (g *Group) stuckFor(ticks int) bool {
 	ticks += max(deafTicks, int(g.CommitBound/TickEvery))
 	if !g.outrunFor(ticks) {

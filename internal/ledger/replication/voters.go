@@ -62,7 +62,7 @@ func (g *Group) append(entries []*pb.Entry) {
 		return
 	}
 	g.Log.Append(entries)
-	g.endRace = race{g.Log.End().Index, g.ticks, g.ticks}
+	g.endRace = race{index: g.Log.End().Index, sentTick: g.ticks, behindTick: g.ticks, sentAt: g.now}
 	g.view.Truncate(entries[0].GetIndex() - 1)
 	for _, e := range entries {
 		g.readRecord(raftlog.Position{Index: e.GetIndex(), Term: e.GetTerm()}, e.Data)
