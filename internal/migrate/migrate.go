@@ -23,7 +23,7 @@ const (
 	markPrefix = "format-"
 	// drainedMark joins Mark in a replica's folder when a release of relay/5 first takes that. Earlier ones then refuse it.
 	drainedMark = markPrefix + "4.4"
-	// lastDrainedMark is the same for relay/4.
+	// lastDrainedMark is the same for relay/4. It stays, and means nothing more.
 	lastDrainedMark = markPrefix + "4.3"
 )
 
@@ -101,9 +101,7 @@ func oldMarks(disk vfs.FS, folder string) (old []string, err error) {
 	for _, name := range names {
 		number, isMark := strings.CutPrefix(name, markPrefix)
 		switch format, _ := strconv.Atoi(number); {
-		case !isMark, format == Format, name == drainedMark:
-		case name == lastDrainedMark:
-			old = append(old, name)
+		case !isMark, format == Format, name == drainedMark, name == lastDrainedMark:
 		case format > Format:
 			return nil, fmt.Errorf("%s has %s, and this program reads only up to %s: upgrade it", folder, name, Mark)
 		case format < oldest:

@@ -14,15 +14,14 @@ import (
 
 func TestAFolderIsMarkedOrRefused(t *testing.T) {
 	for marks, refusal := range map[string]string{
-		"":                    "",
-		"format-3":            "",
-		"format-4":            "",
-		"format-3 format-4":   "",
-		"format-4 format-4.3": "",
-		"format-5":            "upgrade it",
-		"format-4 format-5":   "upgrade it",
-		"format-2":            "run the version that wrote it",
-		"format-x":            "run the version that wrote it",
+		"":                  "",
+		"format-3":          "",
+		"format-4":          "",
+		"format-3 format-4": "",
+		"format-5":          "upgrade it",
+		"format-4 format-5": "upgrade it",
+		"format-2":          "run the version that wrote it",
+		"format-x":          "run the version that wrote it",
 	} {
 		disk, want := vfs.NewMem(), []string{Mark}
 		for name := range strings.FieldsSeq(marks) {
