@@ -2,6 +2,7 @@
 //
 //	tiers marked MARK       prints the folder and the name of each test that calls slow.MARK
 //	tiers run [OPTIONS]     runs the jobs on its input side by side, each on cores of its own
+//	tiers soak FOLDER...    repeats their tests on overloaded cores, to show those that fail only now and then
 package main
 
 import (
@@ -17,12 +18,14 @@ import (
 )
 
 func main() {
-	err := errors.New("usage: tiers marked Test|Heavy|Timed|Wanted, or tiers run --out FOLDER [--only PATTERN] [--list] <JOBS")
+	err := errors.New("usage: tiers marked Test|Heavy|Timed|Wanted, tiers run --out FOLDER [--only PATTERN] [--list] <JOBS, or tiers soak [--for LONG] [--run PATTERN] FOLDERS")
 	switch args := os.Args[1:]; {
 	case len(args) == 2 && args[0] == "marked":
 		err = printMarked(args[1])
 	case len(args) > 0 && args[0] == "run":
 		err = run(args[1:])
+	case len(args) > 0 && args[0] == "soak":
+		err = soak(args[1:])
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -20,11 +22,12 @@ type record struct {
 	folder string
 	screen io.Writer
 
-	mu      sync.Mutex
-	results *os.File
-	passed  int
-	notable []string // The lines of jobs that failed, and of tests that were skipped for want of cores.
-	err     error
+	mu       sync.Mutex
+	results  *os.File
+	passed   int
+	notable  []string // The lines of jobs that failed, and of tests that were skipped for want of cores.
+	failures []string // The gist of each, since a reader may be shown only the end of the screen.
+	err      error
 }
 
 // newRecord refuses a folder that has results, so that running again hides no failure.
@@ -62,7 +65,7 @@ func (r *record) add(result result) {
 	headline := fmt.Sprintf("%-4s %4.0f s  %s", verdict, result.took.Seconds(), result.command)
 	last := strings.Join(strings.Fields(output[strings.LastIndex(output, "\n")+1:]), " ")
 	if result.err != nil {
-		r.notable = append(r.notable, headline)
+		r.notable, r.failures = append(r.notable, headline), append(r.failures, headline+"\n"+gist(output))
 		fmt.Fprintf(r.screen, "%s\n%s\n", headline, output)
 	} else {
 		r.passed++
@@ -73,10 +76,23 @@ func (r *record) add(result result) {
 	r.err = cmp.Or(r.err, err)
 }
 
+// chatter is a node's ordinary log, or the line of a package that has not failed.
+var chatter = regexp.MustCompile(`(?m)^(\d{4}/\d\d/\d\d \S+ (INFO|WARN) |ok  \t|\?   \t).*\n`)
+
+// gist is the start and the end of a failed job's output, without its chatter. A panic or a race is told at the start, and a verdict at the end.
+func gist(output string) string {
+	const each = 60
+	lines := strings.Split(chatter.ReplaceAllString(output, ""), "\n")
+	if len(lines) > 2*each {
+		lines = slices.Replace(lines, each, len(lines)-each, "[...]")
+	}
+	return strings.Join(lines, "\n")
+}
+
 // close returns an error unless every job passed.
 func (r *record) close(jobs int) (err error) {
 	fmt.Fprintln(r.screen)
-	for _, line := range r.notable {
+	for _, line := range slices.Concat(r.failures, r.notable) {
 		fmt.Fprintln(r.screen, line)
 	}
 	fmt.Fprintf(r.screen, "%d of %d jobs passed. The record is %s.\n", r.passed, jobs, r.results.Name())

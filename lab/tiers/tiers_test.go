@@ -87,3 +87,20 @@ func TestAFailureIsRecordedAndStays(t *testing.T) {
 		t.Errorf("the record is\n%s", text)
 	}
 }
+
+func TestTheScreenEndsWithWhyAJobFailed(t *testing.T) {
+	var screen strings.Builder
+	r, err := newRecord(t.TempDir(), &screen)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const noisy = `echo the cause; for _ in $(seq 500); do echo 2027/01/10 15:17:31 INFO new leader; done; false`
+	jobs, _ := readJobs(strings.NewReader("1 " + noisy + "\n1 echo later\n"))
+	for _, j := range jobs {
+		r.add(j.run(t.Context(), allowedCores(), r.logOf(j)))
+	}
+	screen.Reset()
+	if r.close(len(jobs)) == nil || !strings.Contains(screen.String(), "\nthe cause\nexit status 1\n") {
+		t.Errorf("it ends with\n%s", &screen)
+	}
+}
