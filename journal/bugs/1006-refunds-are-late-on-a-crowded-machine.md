@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: a machine whose cores and disk are shared with other work
 - Found by: several independent trials
 - Tests: `TestRefundsArePromptOnSlowDisks`

@@ -1,7 +1,7 @@
 # 1007. `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid
 
 - State: open
-- Class: E
+- Class: B
 - Takes: the loss of a site, on a machine that is short of CPU
 - Found by: a benchmark
 - Tests: `TestALostSiteMeetsItsMarks`

@@ -1,7 +1,7 @@
 # 1101. On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round
 
 - State: open
-- Class: E
+- Class: B
 - Takes: an overloaded machine
 - Found by: a developer
 - Tests: `TestAnAcceptanceForABillDoesNotWaitForALongRound`

@@ -1,7 +1,7 @@
 # 1500. A wallet that restarts with thousands of offers open turns away timely acceptances while it catches up
 
 - State: open
-- Class: E
+- Class: B
 - Takes: a wallet's restart under load, and a receiver that signs half a second before its deadline
 - Found by: an independent check
 - Tests: `TestARestartedWalletTakesTimelyAcceptances`

@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: 60 million payments an hour on one machine of 32 cores
 - Found by: a benchmark
 - Tests: `TestARateThatPassesBrieflyPassesForAMinute`

@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: overload, with the notaries as the bottleneck
 - Found by: the simulator
 - Tests: `TestASurgeIsCarriedAtTheNotariesCapacity`

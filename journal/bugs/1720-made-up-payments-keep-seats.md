@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: griefers
 - Takes: hostile members
 - Found by: reasoning, while fixing bug 514
 - Tests: `TestMadeUpPaymentsDoNotKeepASeat`

@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: a horizon of seconds, and an overloaded machine
 - Found by: the trial of membership
 - Tests: `TestAnEmptyReplicaSoonComesBackUnderAShortHorizon`

@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: a steady demand beyond the machine's capacity, from the first second
 - Found by: a benchmark
 - Tests: `TestAStartJustAboveCapacityRecovers`

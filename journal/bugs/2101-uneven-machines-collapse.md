@@ -1,7 +1,7 @@
 # 2101. On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late
 
 - State: open
-- Class: D
+- Class: B
 - Takes: a high load, while a notary and some hubs' leaders lose a third to a half of their machines
 - Found by: a benchmark
 - Tests: `TestMeridianOutlastsNoisyNeighbours`

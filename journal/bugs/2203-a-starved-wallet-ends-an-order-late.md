@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: a machine that is far short of CPU, and a wallet that has just taken over
 - Found by: the outside check
 - Tests: `TestAnOrderEndsSoonAfterItsRefund`

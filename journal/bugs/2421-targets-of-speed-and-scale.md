@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: plain use
 - Found by: a review
 - Tests: `TestPaymentsRoundTheWorldMeetTheirMarks`

@@ -1,7 +1,7 @@
 # 2422. A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back
 
 - State: limit
-- Class: D
+- Class: A
 - Takes: two ordinary faults
 - Found by: a review
 - Checked by: an independent review, by reasoning. Both pairs of runs are within the promises' assumptions, and look the same to the survivors. With three replicas one of the two waits cannot be avoided.

@@ -1,7 +1,7 @@
 # 2597. Holders' histories are not told apart where a restore has lost a reopening
 
 - State: limit
-- Class: B
+- Class: A
 - Takes: a restore that loses a reopening
 - Found by: a review
 - Checked by: an independent review. It found that no surviving hop of an incoming payment names its holder, so only the provider's records can. The first test has the closing and its repeat list each payment, and the key and the returns pay nothing again.

@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: restores
 - Takes: a restore while the offer is open
 - Found by: a review
 - Tests: `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart`

@@ -1,7 +1,7 @@
 # 2740. If nodes suddenly lose nearly all their CPU, what is locked already settles late, and a timely acceptance can be refunded
 
 - State: open
-- Class: E
+- Class: B
 - Takes: other programs that starve every notary, or a whole network, for longer than payments have
 - Found by: a benchmark
 - Tests: `TestWhatIsLockedSettlesInTimeThoughNotariesAreStarved`

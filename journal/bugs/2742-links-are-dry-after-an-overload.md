@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: twice the demand that a network can carry, for a minute
 - Found by: a benchmark
 - Tests: `TestANetworkRecoversFromAMinuteOfOverload`

@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: faults
 - Takes: a disk fault
 - Found by: a review
 - Tests: `TestAFollowerFetchesAVolumeThatIsTakenOut`

@@ -1,7 +1,7 @@
 # 2793. A ledger cannot go on from its longest log if a recent segment of that copy is damaged
 
 - State: open
-- Class: D
+- Class: A
 - Takes: a restore, and one bad bit within the horizon, in a segment that no other copy has
 - Found by: an independent trial
 - Tests: `TestThreeReplicasServeAfterARestoreThatAcceptsRecentDamage`, `TestARestoreRefusesDamageThatNoOtherReplicaCouldCopy`

@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: griefers
 - Takes: a restart of the receiver's wallet while a named payment is on its way, and 30 wrong names from its sender before it arrives
 - Found by: a review
 - Tests: `TestANameConfirmedBeforeARestartDoesNotWaitBehindWrongOnes`

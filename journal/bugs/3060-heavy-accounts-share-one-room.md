@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: griefers
 - Takes: two accounts of one wallet with thousands of payments open
 - Found by: an independent trial
 - Tests: `TestHeavyAccountsDoNotNarrowEachOther`

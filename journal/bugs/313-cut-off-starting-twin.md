@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: faults
 - Takes: an operator's act
 - Found by: a developer of the ledger
 - Tests: `TestAReplicaThatWasCutOffWhileStartingDoesNotDeposeItsSuccessor`

@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: a core that is slow to decide some payments
 - Found by: an independent trial
 - Tests: `TestOneSlowAnswerFromACoreFailsNoOtherPayment`

@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: some 25,000 unanswered payments with one deadline
 - Found by: an independent trial
 - Tests: `TestManyPaymentsWithOneDeadlineAreRefundedInTime`

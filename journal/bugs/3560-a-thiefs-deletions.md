@@ -1,7 +1,7 @@
 # 3560. What a thief of a wallet's key deletes from its rows is gone
 
 - State: limit
-- Class: B
+- Class: A
 - Takes: the theft of a wallet's key
 - Found by: a review
 - Checked by: an independent review. It found that a thief's deletion is the very command that the wallet sends, and that no money is in a row. The test deletes every row, forges the confirmation, and still has the loss listed and neither a payment nor a deposit made twice.

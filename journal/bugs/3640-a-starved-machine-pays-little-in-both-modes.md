@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: a machine that loses three quarters of its CPU under load, with notaries on it
 - Found by: a benchmark
 - Tests: `TestAStarvedMachineStillPaysInBothModesAtOnce`

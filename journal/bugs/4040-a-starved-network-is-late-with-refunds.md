@@ -1,7 +1,7 @@
 # 4040. A network with a fraction of the CPU that it needs refunds late, and misses some timely acceptances
 
 - State: open
-- Class: E
+- Class: B
 - Takes: a sudden load on machines that have under half of the CPU that the beat itself needs
 - Found by: a benchmark
 - Tests: `taskset -c 0-2 relay-lab bench meridian --rate 4000000 --seconds 20`

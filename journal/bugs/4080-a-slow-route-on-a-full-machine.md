@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: a wallet whose machine is short of CPU, and a route that is slow for some other reason than distance
 - Found by: a review
 - Tests: `TestWhatIsMerelySlowIsAllPaidOnAFullMachineToo`

@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: universal payments with deadlines of 4 s, and a sudden loss of CPU
 - Found by: the simulator
 - Tests: `TestAConnectorThatIsStarvedAtTheTopRatePaysFifteenPercentOnEverySeed`

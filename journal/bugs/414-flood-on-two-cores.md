@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: griefers
 - Takes: a hostile member
 - Found by: a review of the known gaps
 - Tests: `TestMadeUpPaymentsDelayNobodyOnTwoCores`

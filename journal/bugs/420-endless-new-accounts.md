@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: griefers
 - Takes: a hostile customer
 - Found by: a review of the known gaps
 - Tests: `TestAGriefersNewAccountsLeaveRoomForAPaymentThatWaitsForItsReceiver`

@@ -1,7 +1,7 @@
 # 4200. A customer with no money can add to its ledger's history without end
 
 - State: open
-- Class: E
+- Class: C
 - Takes: a hostile customer
 - Found by: a review
 - Tests: `TestACustomerWithNoMoneyCannotFillItsLedgersDisk`

@@ -1,7 +1,7 @@
 # 4201. Open Payments' finished records stay in each replica's data folder for good
 
 - State: open
-- Class: E
+- Class: D
 - Takes: years of Open Payments
 - Found by: a review
 - Tests: `TestOldRecordsOfOpenPaymentsLeaveTheLedgersDisk`

@@ -1,7 +1,7 @@
 # 453. On a machine far too small, escrows settle late after a power cut, and a receiver that answers at once can be too late
 
 - State: open
-- Class: E
+- Class: B
 - Takes: overload and an ordinary fault
 - Found by: a tester of the promises
 - Tests: `TestEscrowsSettleSoonAfterAPowerCut`, on eight cores

@@ -1,7 +1,7 @@
 # 454. A starved wallet comes too late to some payments that it would accept automatically, and they are refunded
 
 - State: open
-- Class: E
+- Class: B
 - Takes: overload
 - Found by: a tester of the promises
 - Tests: `TestAStarvedWalletPutsAutomaticAcceptancesAheadOfOrders`

@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: an archive in a store, and a wallet that was killed during a payment
 - Found by: an independent trial
 - Tests: `TestAnOldSlotThatIsEmptyIsNotSoughtInEveryLaterVolume`

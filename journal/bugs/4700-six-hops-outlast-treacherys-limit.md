@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: griefers
 - Takes: a connector that cheats, and connectors that may each be down for 8 s
 - Found by: an independent trial
 - Tests: `TestTreacherysLongestRouteExpiresWithinItsLimit`

@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: faults
 - Takes: a full disk
 - Found by: a check of the promises
 - Tests: `TestANotaryStopsWhenItsDiskHasNoRoomForTheDirectory`

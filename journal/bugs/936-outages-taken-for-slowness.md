@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: overload
 - Takes: ordinary faults, many in quick succession
 - Found by: a tester of the core
 - Tests: `TestAPausedProposerIsNotWaitedForLongAfterADozenOutages`

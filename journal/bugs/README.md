@@ -282,8 +282,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [450](450-cursor-passes-untold-outcomes.md) | B | A stream's cursor passes outcomes that it has not told, so a client that resumes never hears of them | a tester of the clients | fixed | `TestNoEventsCursorPassesAChangeThatIsYetToBeTold` |
 | [451](451-thief-plants-a-record.md) | C | A thief that left a record before its key was revoked can pay in another's name afterwards | a tester of the clients | fixed | `TestARecordThatIsOlderThanItsEscrowProvesNothing` |
 | [452](452-statement-after-time-set-back.md) | B | After a ledger's time is put back, a statement with an end date leaves out payments | a tester of the ledger | fixed | `TestAStatementIsWholeAfterTheLedgersTimeIsPutBack` |
-| [453](453-starved-blackout.md) | E | On a machine far too small, escrows settle late after a power cut, and a receiver that answers at once can be too late | a tester of the promises | **open** | `TestEscrowsSettleSoonAfterAPowerCut` |
-| [454](454-starved-automatic-receiver.md) | E | A starved wallet comes too late to some payments that it would accept automatically, and they are refunded | a tester of the promises | **open** | `TestAStarvedWalletPutsAutomaticAcceptancesAheadOfOrders` |
+| [453](453-starved-blackout.md) | B | On a machine far too small, escrows settle late after a power cut, and a receiver that answers at once can be too late | a tester of the promises | **open** | `TestEscrowsSettleSoonAfterAPowerCut` |
+| [454](454-starved-automatic-receiver.md) | B | A starved wallet comes too late to some payments that it would accept automatically, and they are refunded | a tester of the promises | **open** | `TestAStarvedWalletPutsAutomaticAcceptancesAheadOfOrders` |
 | [455](455-successor-unheard.md) | A | A hung node's successor on another machine gets no answers, and a connector loses money | a tester of the fix of bug 368 | fixed | `TestASuccessorsCallEndsTheLinkThatWeDialledToAHungProcess` |
 | [456](456-operators-command-bears-out-a-clock.md) | A | An operator's command makes a lone replica believe its machine's wrong clock, and a connector loses money | a tester of the fix of bug 430 | fixed | `TestAnOperatorsCommandDoesNotBearOutALoneReplicasBadClock` |
 | [457](457-lost-disk-and-a-pause.md) | D | If one replica has lost its disk and both others pause for 2 s, the ledger waits for an operator | a tester of the fix of bug 433 | fixed | `TestALedgerOutlivesALostDiskAndAPauseOfTheOthers` |
@@ -580,13 +580,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1004](1004-paid-before-the-signature-had-left.md) | A | A receiver that was told `paid` just before its ledger was lost is not paid after the restore, though the first hop is left | the outside check, in CI | fixed | `TestAReceiverThatWasToldOfAPaymentKeepsItWhileAnyHopIsLeft` |
 | [1005](1005-a-forgotten-claim-is-called-a-loss.md) | B | A connector that is cut off for a whole horizon may log a loss for a claim that was paid | the simulator, in 3 of 2,000 seeds with `--horizon` | fixed | `TestAClaimWhoseEscrowIsForgottenIsALossOnlyIfTheArchiveSaysSo` |
 | [1006](1006-refunds-are-late-on-a-crowded-machine.md) | E | On a disk whose syncs take 100 ms, atomic refunds come over 2 s late | several independent trials | **open** | `TestRefundsArePromptOnSlowDisks` |
-| [1007](1007-lost-site-fails-on-meridian.md) | E | `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid | a benchmark | **open** | `TestALostSiteMeetsItsMarks` |
+| [1007](1007-lost-site-fails-on-meridian.md) | B | `lost-site` misses its marks on Meridian, and at 10 million an hour timely acceptances go unpaid | a benchmark | **open** | `TestALostSiteMeetsItsMarks` |
 | [1008](1008-a-listed-replica-never-joins.md) | D | After a power cut and two lost disks, a ledger does not finish a change of members | the simulator, in 1 of 2,000 seeds | fixed | `TestAStartThatOnlyAFollowerHeardOfKeepsNobodyOut` |
 | [1009](1009-a-break-after-a-slow-restore.md) | A | A restore refunds the first hop of a paid universal payment that has no stub | CI | fixed | `TestABackupOfAnEarlierReleaseCanBeRestored` |
 | [1010](1010-breaches-in-a-collapse-were-not-read.md) | A | Above its top rate, `meridian` collapses and holds money too long, and 142 other breaches were not read | a benchmark | fixed | `TestLittleMoreIsLockedWhilePaymentsWaitForNotariesThatAreBehind` |
 | [1080](1080-rows-are-all-in-memory.md) | E | A wallet's start and its memory grow with its rows, and Open Payments stops when those reach 4 GiB | a developer of the wallet | fixed | `TestAStartDoesNotReadTheShelf` |
 | [1100](1100-paid-records-fill-the-rows.md) | D | Open Payments keeps every outgoing payment and paid bill in the wallet's rows for good, and they can fill its quota | a developer, by reading | fixed | `TestRecordsOfOldPaymentsLeaveRoomForNewOnes` |
-| [1101](1101-bill-waits-for-a-long-round.md) | E | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
+| [1101](1101-bill-waits-for-a-long-round.md) | B | On a starved wallet, an acceptance of a payment to a bill waits for the wallet's round | a developer | **open** | `TestAnAcceptanceForABillDoesNotWaitForALongRound` |
 | [1102](1102-upgrade-lacks-a-bill-that-the-disk-lost.md) | A | An upgrade does not carry over a bill that the old release's disk had lost | a developer, by reading | fixed | `TestAnUpgradeKeepsTheBillsThatTheWalletsDiskHadLost` |
 | [1200](1200-no-notary-no-clock.md) | A | In a network with no notary, a lone replica believes a leap of under a minute at once | the developer of the fix of bug 668 | fixed | `TestWithNoNotaryALeapOfUnderAMinuteCutsShortNoEscrow` |
 | [1220](1220-handed-back-while-reconciling.md) | E | A connector hands back a paid universal payment while the next ledger reconciles, at that operator's cost | the independent check | fixed | `TestUniversalPaymentsThatArriveDuringAnOutageAreNotHandedBack` |
@@ -643,7 +643,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1340](1340-reconciling-waits-for-an-expiry.md) | E | After a restore, a universal payment that cannot go on stays locked until its expiry, and reconciling waits for it | `TestLedgersReconcileUnderLoad`, which ran out of time in CI | fixed | `TestAPaymentThatCannotGoOnAfterARestoreIsRefundedBeforeItsExpiry` |
 | [1460](1460-a-ledger-has-a-wallet-read-its-history.md) | E | Any ledger can have another's wallet read its whole history, again and again | reading the fix of bug 1251 | fixed | `TestALedgerCannotHaveAnothersWalletReadItsHistoryAgainAndAgain` |
 | [1461](1461-a-break-is-counted-twice.md) | E | The outside check counts a settled break twice if its ledger is restored twice | a developer | fixed |  |
-| [1500](1500-restarted-wallet-misses-timely-accepts.md) | E | A wallet that restarts with thousands of offers open turns away timely acceptances while it catches up | an independent check | **open** | `TestARestartedWalletTakesTimelyAcceptances` |
+| [1500](1500-restarted-wallet-misses-timely-accepts.md) | B | A wallet that restarts with thousands of offers open turns away timely acceptances while it catches up | an independent check | **open** | `TestARestartedWalletTakesTimelyAcceptances` |
 | [1501](1501-busy-after-an-outage.md) | E | On a busy machine, a failover or a power cut has a wallet refuse orders that it should only delay | an independent check | fixed | `TestAFailoverAtTwoThirdsOfCapacityOnlyDelaysOrders` |
 | [1520](1520-first-freeze-lost-in-silence.md) | A | A restore that loses a provider's first deed undoes its freezes in silence | a tester | fixed | `TestARestoreThatLosesAProvidersFirstDeedStillHalts` |
 | [1521](1521-payroll-repaid-after-restore.md) | A | After a restore, a payroll pays again a row that was paid at its second try | a tester | fixed | `TestARowThatWasPaidAtItsSecondTryIsNotPaidAgainAfterARestore` |
@@ -713,7 +713,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1902](1902-busy-after-a-brief-stall.md) | E | After a brief pause or cut, a wallet that takes a few hundred orders a second tells quiet customers that it is `busy` | an independent check | fixed | `TestPaymentsThatComeBackFromAPauseAreNoSurge` |
 | [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** | `TestAStartJustAboveCapacityRecovers` |
 | [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** | `TestANationalNetworkWithStandbysStarts` |
-| [2101](2101-uneven-machines-collapse.md) | D | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** | `TestMeridianOutlastsNoisyNeighbours` |
+| [2101](2101-uneven-machines-collapse.md) | B | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** | `TestMeridianOutlastsNoisyNeighbours` |
 | [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | fixed | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
 | [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | fixed | `TestDustDoesNotHideThatANotarysFloodHasMissed` |
 | [2142](2142-a-hop-stamped-before-its-incoming-escrow.md) | B | On a starved machine, a hop without consents was stamped 54 ms before its incoming escrow | the outside check | fixed | `TestNoRecordIsDatedBeforeItWasAskedFor` |
@@ -818,7 +818,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2419](2419-a-cipher-of-our-own.md) | C | Letters use a cipher of our own and short pseudonyms, which have had no independent review | a review | fixed | `TestASealedTextOpensOnlyAsItWasSealed` |
 | [2420](2420-fresh-misses-its-mark.md) | E | Under a siege of new accounts, fewer than 99% of honest payments are paid | a review | fixed | `TestHonestPaymentsOutlastASiegeOfNewAccounts` |
 | [2421](2421-targets-of-speed-and-scale.md) | E | Targets of speed, scale and storage are missed | a review | **open** | `TestPaymentsRoundTheWorldMeetTheirMarks` |
-| [2422](2422-a-sound-majority-waits.md) | D | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | limit | `TestASoundMajorityThatMustWaitNamesTheCommandThatEndsIt` |
+| [2422](2422-a-sound-majority-waits.md) | A | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | limit | `TestASoundMajorityThatMustWaitNamesTheCommandThatEndsIt` |
 | [2423](2423-a-dead-ledger-keeps-others-shut.md) | D | One dead ledger keeps every restored ledger shut until a waiver | a review | **open** | `TestARestoredLedgerOpensThoughAnUnrelatedOneIsDown` |
 | [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | fixed | `TestReplicasShareOneCopyInAStoreAndServeItsHistory` |
 | [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | fixed | `TestAClosingIsBoundedThoughItsPaymentsShareADeadline` |
@@ -878,7 +878,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2594](2594-a-refunded-order-pays-after-a-restore.md) | A | An order that was told "refunded" is paid after a restore | an independent trial | fixed | `TestAnOrderWhoseEndARestoreHasLostIsNotTriedAgain` |
 | [2595](2595-unreadable-fees-charge-nothing.md) | B | Fees that cannot be read are taken for none | a review | fixed | `TestFeesThatCannotBeReadAreNotTakenForNone` |
 | [2596](2596-a-waiting-order-pays-the-next-holder.md) | A | An order with a receiver's name waits, and then pays the next holder of the receiver's account | a review | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
-| [2597](2597-a-lost-reopening.md) | B | Holders' histories are not told apart where a restore has lost a reopening | a review | limit | `TestAClosingDuringTheHaltListsThePaymentsThatWerePutBack` |
+| [2597](2597-a-lost-reopening.md) | A | Holders' histories are not told apart where a restore has lost a reopening | a review | limit | `TestAClosingDuringTheHaltListsThePaymentsThatWerePutBack` |
 | [2598](2598-a-paused-wallet-pays-a-refused-order.md) | A | A wallet that was paused through a restore pays an order that its standby had refused | an independent trial | fixed | `TestAConfirmationRevivesNoOrderFromBeforeTheRestore` |
 | [2599](2599-waiting-orders-are-unlisted.md) | B | The list of payments under way lacks waiting orders just after a start or a restore | an independent trial | fixed | `TestTheOrdersUnderWayAreNotListedUntilTheKeptOnesAreTakenUp` |
 | [2620](2620-a-lost-return-is-made-again.md) | A | A return within one bank that a restore loses can be made again | a review | fixed | `TestALostReturnWithinOneBankIsNotMadeAgain` |
@@ -919,7 +919,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2703](2703-the-rest-of-a-return-is-refused.md) | B | After a restore, the rest of a partly returned payment is refused as `already_posted` | CI | fixed | `TestARestoreKeepsFeesAndTheLimitOnReturns` |
 | [2720](2720-a-paid-local-payment-is-refunded.md) | A | A universal payment that was told `paid` is refunded after a restore of all its ledgers, if its wallets have restarted | CI | fixed | `TestAPaidPaymentOutlastsARestoreOfAllItsLedgersWhileAWalletsDiskDoes` |
 | [2721](2721-half-a-closing-in-a-backup.md) | B | After a restore, a pooled account's next holder inherits the last one's history and keys | CI | fixed | `TestABackupThatRecordsAPooledClosingHasAllOfIt` |
-| [2740](2740-starved-nodes-settle-late.md) | E | If nodes suddenly lose nearly all their CPU, what is locked already settles late, and a timely acceptance can be refunded | a benchmark | **open** | `TestWhatIsLockedSettlesInTimeThoughNotariesAreStarved` |
+| [2740](2740-starved-nodes-settle-late.md) | B | If nodes suddenly lose nearly all their CPU, what is locked already settles late, and a timely acceptance can be refunded | a benchmark | **open** | `TestWhatIsLockedSettlesInTimeThoughNotariesAreStarved` |
 | [2741](2741-the-audit-reports-what-it-could-not-read.md) | B | The audit reports losses for escrows that are only late, and breaches for what it could not read | a review | fixed | `TestWhatWasNotReadIsNeitherPassedNorABreach` |
 | [2742](2742-links-are-dry-after-an-overload.md) | E | After a minute of overload, about one payment in a hundred is still slow or refused 20 s later | a benchmark | **open** | `TestANetworkRecoversFromAMinuteOfOverload` |
 | [2760](2760-a-replaced-key-is-no-theft.md) | A | What a thief of a wallet's key file wrote stays in force after `keygen --replace` | a review | fixed | `TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced` |
@@ -955,7 +955,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2790](2790-operators-revocation-voids-heads.md) | A | To revoke the operator's key makes a ledger that has gone back disbelieve a true head | an independent trial | fixed | `TestAHeadStopsALedgerThoughItsOperatorsKeyHasBeenRevoked` |
 | [2791](2791-true-head-under-a-former-key.md) | A | A ledger that has gone back serves on if it cannot tell that a head's former key was safe | an independent trial | fixed | `TestAHeadStopsALedgerThoughAKeyFromAnotherFileHasBeenRevoked` |
 | [2792](2792-later-trials-archive-believed.md) | B | A replica serves an earlier release's trial archive as history, if the trial ran after the ledger was founded | an independent trial | fixed | `TestATrialsArchiveIsNotTakenForThatOfALedgerThatIsAsOld` |
-| [2793](2793-recent-damage-cannot-be-accepted.md) | D | A ledger cannot go on from its longest log if a recent segment of that copy is damaged | an independent trial | **open** | `TestThreeReplicasServeAfterARestoreThatAcceptsRecentDamage` |
+| [2793](2793-recent-damage-cannot-be-accepted.md) | A | A ledger cannot go on from its longest log if a recent segment of that copy is damaged | an independent trial | **open** | `TestThreeReplicasServeAfterARestoreThatAcceptsRecentDamage` |
 | [2794](2794-only-a-bad-copy-is-left.md) | A | An old key pays again if every copy that is left descends from one that lacked its history | a review | fixed | `TestAnOldKeyDoesNotPayAgainThoughOnlyABadCopyIsLeft` |
 | [2795](2795-hop-behind-stragglers.md) | A | Reconciling misses a hop that lies behind a page of stragglers on a lagging ledger | a review | fixed | `TestAHopIsFoundBehindAPageOfStragglersOnALaggingLedger` |
 | [2800](2800-a-restarted-origin-has-no-spare.md) | A | A restore loses a universal payment, or leaves it to others, if its origin restarted or lost a link | a review | fixed | `TestAnOriginThatLacksItsSpareAsksForAnother` |
@@ -1106,7 +1106,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3501](3501-a-retry-follows-an-attempt-in-doubt.md) | A | A receiver is paid twice if an attempt is listed as `in_doubt` and the next one pays | an independent trial | fixed | `TestNoFurtherAttemptFollowsOneThatIsListedInDoubt` |
 | [3520](3520-a-history-hangs-while-a-ledger-is-shut.md) | D | A history or a statement gets no answer while a restored ledger is shut | CI | fixed | `TestAHistoryThatNeedsARestoredLedgerToOpenIsUnavailableUntilThen` |
 | [3540](3540-slow-clock-ends-the-lost-window-early.md) | A | A slow clock on the machine that restores a ledger ends its lost window too early | a review | fixed | `TestASlowClockAtARestoreDoesNotEndTheLostWindowEarly` |
-| [3560](3560-a-thiefs-deletions.md) | B | What a thief of a wallet's key deletes from its rows is gone | a review | limit | `TestAThiefsDeletionsAreListedAndPayNothingTwice` |
+| [3560](3560-a-thiefs-deletions.md) | A | What a thief of a wallet's key deletes from its rows is gone | a review | limit | `TestAThiefsDeletionsAreListedAndPayNothingTwice` |
 | [3561](3561-a-revocation-renumbers-a-holder.md) | B | A revocation takes a pooled holder's payments from it, if its closing was repeated | CI | fixed | `TestATheftLeavesAHolderItsPaymentsThoughItsClosingWasRepeated` |
 | [3580](3580-a-fed-price-is-quoted-after-its-end.md) | B | A quote gives a fed price after it has ended, if its connector has hung | an independent trial | fixed | `TestAFedPriceIsNotQuotedAfterItsEndThoughItsConnectorHasHung` |
 | [3640](3640-a-starved-machine-pays-little-in-both-modes.md) | E | With a quarter of its cores, a network that carries both modes pays under 15% of its top rate | a benchmark | **open** | `TestAStarvedMachineStillPaysInBothModesAtOnce` |
@@ -1142,12 +1142,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3930](3930-a-bill-is-not-counted-after-its-key-is-lost.md) | B | A payment that a wallet accepted just before its key was lost for good is never counted in its bill | CI | fixed | `TestAPaymentThatALostWalletAcceptedIsCounted` |
 | [3970](3970-a-closing-during-the-halt.md) | A | A break pays the next holder of an account that changed hands during a restore's halt | an independent trial | fixed | `TestABreakDoesNotPayTheHolderThatCameDuringTheHalt` |
 | [3972](3972-a-payout-strands-money-in-a-frozen-treasury-account.md) | E | A payout strands money in a frozen treasury account | an independent trial | fixed | `TestNoMoneyIsBroughtToAFrozenTreasuryAccount` |
-| [4040](4040-a-starved-network-is-late-with-refunds.md) | E | A network with a fraction of the CPU that it needs refunds late, and misses some timely acceptances | a benchmark | **open** | `taskset -c 0-2 relay-lab bench meridian --rate 4000000 --seconds 20` |
+| [4040](4040-a-starved-network-is-late-with-refunds.md) | B | A network with a fraction of the CPU that it needs refunds late, and misses some timely acceptances | a benchmark | **open** | `taskset -c 0-2 relay-lab bench meridian --rate 4000000 --seconds 20` |
 | [4080](4080-a-slow-route-on-a-full-machine.md) | E | On a full machine, most orders on a route that takes over 800 ms are refused, though to refuse them makes it no quicker | a review | **open** | `TestWhatIsMerelySlowIsAllPaidOnAFullMachineToo` |
 | [4081](4081-a-starved-connector-pays-under-15-percent.md) | E | When a connector loses three quarters of its CPU at the top rate, under 15% of that rate is sometimes paid | the simulator | **open** | `TestAConnectorThatIsStarvedAtTheTopRatePaysFifteenPercentOnEverySeed` |
 | [4120](4120-a-demotion-stalls-every-ledger.md) | E | Five seconds after a replica is lost, its ledger and every connector on it stall for a second | a benchmark | fixed | `TestALongerGapHasNothingSinceTheStartReadAgain` |
-| [4200](4200-refused-orders-cost-nothing.md) | E | A customer with no money can add to its ledger's history without end | a review | **open** | `TestACustomerWithNoMoneyCannotFillItsLedgersDisk` |
-| [4201](4201-the-shelf-stays-in-the-data-folder.md) | E | Open Payments' finished records stay in each replica's data folder for good | a review | **open** | `TestOldRecordsOfOpenPaymentsLeaveTheLedgersDisk` |
+| [4200](4200-refused-orders-cost-nothing.md) | C | A customer with no money can add to its ledger's history without end | a review | **open** | `TestACustomerWithNoMoneyCannotFillItsLedgersDisk` |
+| [4201](4201-the-shelf-stays-in-the-data-folder.md) | D | Open Payments' finished records stay in each replica's data folder for good | a review | **open** | `TestOldRecordsOfOpenPaymentsLeaveTheLedgersDisk` |
 | [4202](4202-a-key-that-a-store-has-broken.md) | E | A closing or a volume stays on its node's disk if the store has broken its key | CI | fixed | `TestAnObjectWhoseNameIsBrokenTakesTheNext` |
 | [4280](4280-payouts-keep-a-treasury-account-from-accepting.md) | E | Payouts keep a treasury account from accepting payments | an independent trial | fixed | `TestATreasuryAccountComesToAcceptPaymentsDuringAPayout` |
 | [4320](4320-an-enquiry-gets-an-incoming-status.md) | B | A request for an outgoing payment's status gets that of an incoming one | an independent trial | fixed | `TestAnOutgoingPaymentIsNotGivenTheStatusOfAnIncomingOne` |
@@ -1157,7 +1157,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [4560](4560-a-trace-holds-the-floor.md) | E | A ledger with a short horizon stops archiving for ten minutes at a time | a benchmark | fixed | `TestATraceDoesNotHoldUpItsLedgersArchive` |
 | [4561](4561-an-empty-slot-is-sought-everywhere.md) | E | An old export or statement is slow if a receiver's record of one of its payments is missing or late | an independent trial | **open** | `TestAnOldSlotThatIsEmptyIsNotSoughtInEveryLaterVolume` |
 | [4600](4600-a-lone-notary-forgets-its-last-verdicts.md) | A | One bad bit makes a committee of one forget its last verdicts, in silence | a review | fixed | `TestACommitteeOfOneDoesNotStartWithoutTheEndOfItsLog` |
-| [4620](4620-reload-answered-too-soon.md) | E | A reload is answered a moment before the wallet's HTTP server has the new directory | CI | fixed | `TestAReloadIsNotAnsweredBeforeItsNewsHasBeenPassedOn` |
+| [4620](4620-reload-answered-too-soon.md) | E | A reload is answered a moment before the wallet's HTTP server has the new directory | CI (G32) | fixed | `TestAReloadIsNotAnsweredBeforeItsNewsHasBeenPassedOn` |
 | [4700](4700-six-hops-outlast-treacherys-limit.md) | E | A connector that stalls first on a universal route of six hops keeps the sender's money for 78 s, where `treachery` allows 70 | an independent trial | **open** | `TestTreacherysLongestRouteExpiresWithinItsLimit` |
+| [5270](5270-search-denies-an-earlier-attempt.md) | B | A search denies an ID that the wallet gave out, once a second attempt has followed | CI, and an independent trial (G27, K17) | fixed | `TestTheIDThatAnOrderWasAnsweredWithFindsItAfterAnotherAttempt` |
+| [5271](5271-a-receivers-search-denies-an-accepted-payment.md) | B | A receiver's search denies a payment that it has accepted, until that ends | an independent trial (G27) | fixed | `TestAReceiverFindsAPaymentBetweenItsAnswerAndItsEnd` |
+| [5320](5320-an-early-webhook-is-lost-after-a-theft.md) | B | After a theft, a payment that ends just after the start never gets its webhook | an independent trial (G32) | fixed | `TestWhatEndsBeforeThePosterStartsIsPostedThoughAThiefWroteItOff` |
+| [7300](7300-a-test-takes-gossip-for-an-answer.md) | E | A test takes the directory's gossip for a ledger's answer, and panics | CI | fixed | `TestPaymentsGoOnAndNoOtherMoneyMoves` |
+| [7301](7301-a-lease-restarts-the-look-that-it-holds-up.md) | E | A test's lease restarts the call that it is meant to hold up | an independent trial | fixed | `TestAReloadIsNotMisledByANodeThatStartsBetweenItsLooksAtTheLock` |
+| [7302](7302-a-log-line-breaks-a-tests-json.md) | E | A line of a command's log breaks a test that reads its JSON | an independent trial | fixed | `TestLedgersReconcileUnderLoad` |
+| [7303](7303-a-cheat-may-never-throw-one-of-its-kinds.md) | E | A test demands every kind of cheat, and dice may leave one out | an independent trial | fixed | `TestPromisesHoldWithACheatingCarrier` |
 
 <!-- lab/bugs/list ends here. -->
