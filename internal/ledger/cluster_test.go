@@ -85,6 +85,7 @@ type host struct {
 	slowDisk  time.Duration
 	far       time.Duration
 	aloof     time.Duration // What each message between it and another replica takes besides.
+	lateAcks  time.Duration // What each acknowledgement to it takes besides.
 	line      int           // If set, each link to it carries so many bytes a second.
 	carried   int           // How many bytes those links have carried.
 	mute      bool          // As a notary, it tells no time.
@@ -402,8 +403,8 @@ func (c *cluster) round(h *host, from string, input any) {
 		c.leaders[h.replica.leader.term] = h.name
 	}
 	for _, e := range effects.Send {
-		if c.ackDelay > 0 && replication.IsAcknowledgement(e.Message) {
-			c.later(h, c.ackDelay, func() { c.send(h, c.hosts[e.To], e.Message) })
+		if replication.IsAcknowledgement(e.Message) && c.ackDelay+c.hosts[e.To].lateAcks > 0 {
+			c.later(h, c.ackDelay+c.hosts[e.To].lateAcks, func() { c.send(h, c.hosts[e.To], e.Message) })
 		} else {
 			c.send(h, c.hosts[e.To], e.Message)
 		}

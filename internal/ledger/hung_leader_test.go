@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
@@ -78,6 +79,20 @@ func TestALeaderIsReplacedWhereverItsDiskLiesBetweenSlowAndHung(t *testing.T) {
 					}
 				}
 			})
+		}
+	}
+}
+
+// Its disk, its processor and every other message are as quick as its followers'.
+func TestALeaderThatAloneGetsItsAcknowledgementsLateHandsOver(t *testing.T) {
+	bugs.Open(t, 5102, bugs.Always)
+	c := newCluster(t, 3, 0).up()
+	c.steady(time.Second)
+	laggard := c.leader()
+	laggard.lateAcks = 300 * ms
+	for end := c.now.Add(10 * time.Second); c.leader() == laggard; c.steady(100 * ms) {
+		if c.now >= end {
+			t.Fatal("it still leads after 10 s")
 		}
 	}
 }
