@@ -1166,5 +1166,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7301](7301-a-lease-restarts-the-look-that-it-holds-up.md) | E | A test's lease restarts the call that it is meant to hold up | an independent trial | fixed | `TestAReloadIsNotMisledByANodeThatStartsBetweenItsLooksAtTheLock` |
 | [7302](7302-a-log-line-breaks-a-tests-json.md) | E | A line of a command's log breaks a test that reads its JSON | an independent trial | fixed | `TestLedgersReconcileUnderLoad` |
 | [7303](7303-a-cheat-may-never-throw-one-of-its-kinds.md) | E | A test demands every kind of cheat, and dice may leave one out | an independent trial | fixed | `TestPromisesHoldWithACheatingCarrier` |
+| [7310](7310-a-slow-backup-destroys-the-latest.md) | A | A slow backup to a store destroys both of the backups that the store keeps, and exits 0 | an independent trial | fixed | `TestABackupThatOthersHaveOvertakenLeavesThemWhole` |
 
 <!-- lab/bugs/list ends here. -->

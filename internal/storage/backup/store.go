@@ -137,6 +137,9 @@ func Send(c *config.Node, s objects.Store, copied func() error) (r Result, err e
 	if err == nil {
 		err = objects.Keep(s, manifestsDir+"/"+numbered(m.number), bytes.NewReader(text), int64(len(text)))
 	}
+	if err == nil {
+		err = stillLatest(s, m.number)
+	}
 	if errors.Is(err, objects.ErrDiffers) {
 		err = fmt.Errorf("another backup has been made in %s meanwhile, and this one is given up", s.URL())
 	}
@@ -144,6 +147,16 @@ func Send(c *config.Node, s objects.Store, copied func() error) (r Result, err e
 		r.Unpruned = prune(s, names[:max(len(names)+1-keptManifests, 0)], m, last)
 	}
 	return r, err
+}
+
+// stillLatest returns ErrDiffers if a manifest follows ours. Our number may then have been free only because another's was pruned,
+// and the later backups would rest on objects that ours does not name.
+func stillLatest(s objects.Store, number uint64) error {
+	names, err := manifests(s)
+	if err == nil && slices.ContainsFunc(names, func(name string) bool { return name > numbered(number) }) {
+		return objects.ErrDiffers
+	}
+	return err
 }
 
 // identity tells a file from any other, as copier.put does: by its name, its size, its time of change and its ends.

@@ -1,0 +1,39 @@
+package backup
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/storage/objects"
+	"example.com/relay/lab/testkit/slow"
+)
+
+func TestABackupThatOthersHaveOvertakenLeavesThemWhole(t *testing.T) {
+	slow.Medium(t)
+	t.Parallel()
+	store := must(objects.Open(t.Context(), "file://"+t.TempDir(), config.Store{}, vfs.Default))
+	l := newLone(t).start()
+	l.pay(20)
+	behind := *l.Node // Another replica's folder.
+	behind.Data = t.TempDir()
+	must(Take(l.Node, behind.Data))
+	_, err := Send(&behind, store, func() error {
+		for range keptManifests + 1 {
+			l.pay(5)
+			must(Send(l.Node, store, func() error { return nil }))
+		}
+		return nil
+	})
+	if err == nil {
+		t.Error("the overtaken backup passes for the latest")
+	}
+	folder := filepath.Join(t.TempDir(), "fetched")
+	check(Fetch(store, folder))
+	must(Verify(folder))
+	if got := transfersIn(t, must(Find(folder))); got != l.confirmed.Load() {
+		t.Errorf("the latest backup has %d transfers", got)
+	}
+}
