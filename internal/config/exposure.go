@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"net/url"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -15,6 +17,15 @@ import (
 
 // Loopback reports whether a host is this machine, and cannot be reached from another.
 func Loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// Public reports whether an address is one that another firm could reach by itself.
+func Public(ip netip.Addr) bool {
+	ip = ip.Unmap().WithZone("")
+	within := func(prefix string) bool { return netip.MustParsePrefix(prefix).Contains(ip) }
+	// Shared and reserved ranges, and the tunnels that can carry a private IPv4 address.
+	special := []string{"0.0.0.0/8", "100.64.0.0/10", "192.0.0.0/24", "198.18.0.0/15", "240.0.0.0/4", "2001::/32", "2002::/16"}
+	return ip.IsGlobalUnicast() && !ip.IsPrivate() && (ip.Is4() || within("2000::/3")) && !slices.ContainsFunc(special, within)
+}
 
 func loopbackAddress(address string) bool {
 	host, _, _ := net.SplitHostPort(address)

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -33,7 +32,7 @@ var ErrPrivate = errors.New("the address is not public")
 // trick with names gets round it. Another firm chooses its wallet's URL in the
 // same way, so only our own is exempt, unless our operator says otherwise.
 func onlyPublic(_, address string, _ syscall.RawConn) error {
-	if to, err := netip.ParseAddrPort(address); err != nil || !public(to.Addr()) {
+	if to, err := netip.ParseAddrPort(address); err != nil || !config.Public(to.Addr()) {
 		return ErrPrivate
 	}
 	return nil
@@ -72,14 +71,6 @@ func (s *Site) Trust(c *config.Node) error {
 
 // Close ends the connections that are idle.
 func (s *Site) Close() { s.fetchers.Load().close() }
-
-func public(ip netip.Addr) bool {
-	ip = ip.Unmap().WithZone("")
-	within := func(prefix string) bool { return netip.MustParsePrefix(prefix).Contains(ip) }
-	// Shared and reserved ranges, and the tunnels that can carry a private IPv4 address.
-	special := []string{"0.0.0.0/8", "100.64.0.0/10", "192.0.0.0/24", "198.18.0.0/15", "240.0.0.0/4", "2001::/32", "2002::/16"}
-	return ip.IsGlobalUnicast() && !ip.IsPrivate() && (ip.Is4() || within("2000::/3")) && !slices.ContainsFunc(special, within)
-}
 
 // isOwnBill goes by more than the prefix, since a proxy would resolve dots and escapes to some other path.
 // Our own keys are never fetched.

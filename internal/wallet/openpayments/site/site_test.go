@@ -24,7 +24,7 @@ func TestPublicAddresses(t *testing.T) {
 		false: {"127.0.0.1", "10.1.2.3", "169.254.169.254", "100.64.0.1", "0.0.0.0", "::1", "::ffff:10.0.0.1", "fd00::1", "64:ff9b::a00:1", "2002:a00:1::"},
 	} {
 		for _, address := range addresses {
-			if public(netip.MustParseAddr(address)) != want {
+			if config.Public(netip.MustParseAddr(address)) != want {
 				t.Errorf("%s: want %v", address, want)
 			}
 		}
