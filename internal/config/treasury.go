@@ -22,6 +22,9 @@ type Treasury struct {
 	// PlainHTTP saves nothing that was measured. It is off because the token would cross the network in the clear. Turn it on if
 	// the network is private. See journal/safe-defaults.md.
 	PlainHTTP bool `toml:"plain_http,omitempty" comment:"Allow plain HTTP beyond this machine."`
+	// Private gains nothing that could be measured. It is off because the provider chooses its wallet's address, and could name a
+	// machine of the connector's own. Turn it on if the two firms share a network. See journal/bugs/7050-a-provider-aims-the-treasury.md.
+	Private bool `toml:"private,omitempty" comment:"Call that wallet even at a private or loopback address, though the connector's own is not such."`
 }
 
 // defaultCover leaves a working day to move money between banks.

@@ -47,6 +47,17 @@ func (c *Connector) Ask(now protocol.Instant, ledger string, request wire.Value,
 	c.ledgers.Of(ledger).DoFor(now, staff, request, done)
 }
 
+// Era returns the present one of a ledger on which we trade.
+func (c *Connector) Era(ledger string) (protocol.Era, protocol.Refusal) {
+	switch {
+	case !c.tradesOn(ledger):
+		return protocol.Era{}, protocol.UnknownLedger
+	case !c.accounts[ledger].rebuilt:
+		return protocol.Era{}, protocol.Unavailable
+	}
+	return c.ledgers.Of(ledger).Eras().Current(), protocol.OK
+}
+
 // Transfer moves money out of one of our accounts, unless payments that we have agreed to need it.
 func (c *Connector) Transfer(now protocol.Instant, key string, to protocol.Address, amount protocol.Amount, reference string, done func(protocol.Refusal)) {
 	if !c.tradesOn(to.Ledger) {
@@ -69,7 +80,7 @@ func (c *Connector) Transfer(now protocol.Instant, key string, to protocol.Addre
 			done(protocol.KeyReused)
 		case r.Refusal == protocol.Archived, r.Refusal == protocol.TooOld: // It may have been made, and cannot be now.
 			done(protocol.TooOld)
-		case !a.rebuilt:
+		case !a.rebuilt, !repeat && r.Refusal != protocol.NotFound: // Without its record, a repeat would be refused for the money that it has moved.
 			done(protocol.Unavailable)
 		case needed > a.unpromised():
 			done(protocol.InsufficientFunds)

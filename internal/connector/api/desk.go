@@ -136,6 +136,9 @@ var transferAdvice = map[protocol.Refusal]string{
 	protocol.AccountFrozen:     "the ledger's operator has frozen the connector's account",
 	protocol.KeyReused:         "that key has made another transfer: use a new one",
 	protocol.Unavailable:       "the connector has yet to catch up with that ledger: try again",
+	protocol.DiskFull:          "that ledger is short of disk space: try again",
+	protocol.TooOld: "the ledger cannot say whether that key has moved money, since it is beyond the horizon or its volume is away: " +
+		"look for it in your trades before you use a new one",
 }
 
 func (s *server) transfer(w http.ResponseWriter, r *http.Request) error {
@@ -178,8 +181,12 @@ func (s *server) move(ctx context.Context, t client.Transfer) error {
 		return refusal(protocol.Unavailable, "%v, and the money may yet move: repeat the transfer with the same key", err)
 	case outcome == protocol.Busy:
 		return refusal(protocol.Unavailable, "a transfer with that key is under way: repeat it in a moment")
-	case outcome != protocol.OK:
-		return refusal(outcome, "%s", cmp.Or(transferAdvice[outcome], to.Ledger+" has refused it"))
+	case outcome == protocol.OK:
+		return nil
 	}
-	return nil
+	advice := cmp.Or(transferAdvice[outcome], to.Ledger+" has refused it")
+	if client.Passing(refusal(outcome, "")) { // Our callers repeat only this one.
+		outcome = protocol.Unavailable
+	}
+	return refusal(outcome, "%s", advice)
 }

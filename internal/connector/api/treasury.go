@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func (s *server) positions(w http.ResponseWriter, r *http.Request) error {
@@ -67,14 +68,45 @@ func (s *server) pay(w http.ResponseWriter, r *http.Request) error {
 	if !s.Treasury.Active(r.Context()) {
 		return ErrInactive
 	}
-	// The transfer needs no lasting key, since whatever the payment leaves is swept back.
-	payment, err := s.Treasury.Pay(r.Context(), p, func(ctx context.Context, to string, amount int64) error {
-		return s.move(ctx, client.Transfer{Key: client.NewKey(), To: to, Amount: amount, Reference: "for the payout " + p.Key})
-	})
+	payment, err := s.Treasury.Pay(r.Context(), p, own{s})
 	if err != nil {
 		return err
 	}
 	return jsonapi.Answer(w, payment)
+}
+
+// own is the core, as the treasury sees it.
+type own struct{ s *server }
+
+func (o own) Era(ctx context.Context, ledger string) (protocol.Era, error) {
+	type answer struct {
+		era     protocol.Era
+		refusal protocol.Refusal
+	}
+	a, err := await(ctx, o.s, func(_ protocol.Instant, c *connector.Connector, done func(answer)) {
+		era, refusal := c.Era(ledger)
+		done(answer{era, refusal})
+	})
+	if err != nil {
+		return a.era, refusal(protocol.Unavailable, "%v", err)
+	} else if a.refusal != protocol.OK {
+		return a.era, refusal(a.refusal, "%s", transferAdvice[a.refusal])
+	}
+	return a.era, nil
+}
+
+func (o own) Ask(ctx context.Context, ledger string, request wire.Value) (*protocol.Reply, error) {
+	return o.s.ask(ctx, ledger, request)
+}
+
+func (o own) Move(ctx context.Context, t client.Transfer) error { return o.s.move(ctx, t) }
+
+func (o own) Pairs(ctx context.Context) ([]protocol.Pair, error) {
+	pairs, err := await(ctx, o.s, func(_ protocol.Instant, c *connector.Connector, done func([]protocol.Pair)) { done(c.Pairs()) })
+	if err != nil {
+		return nil, refusal(protocol.Unavailable, "%v", err)
+	}
+	return pairs, nil
 }
 
 func (s *server) wallets(w http.ResponseWriter, _ *http.Request) error {

@@ -12,7 +12,20 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/lab/testkit/slow"
+	"example.com/relay/protocol"
 )
+
+// stuck is a connector whose ledger never answers.
+type stuck struct {
+	treasury.Own
+	paying chan struct{}
+}
+
+func (s stuck) Era(ctx context.Context, _ string) (protocol.Era, error) {
+	close(s.paying)
+	<-ctx.Done()
+	return protocol.Era{}, ctx.Err()
+}
 
 // Two rebalancings in opposite directions each wait for the other's account to accept.
 func TestATreasuryAccountComesToAcceptPaymentsDuringAPayout(t *testing.T) {
@@ -31,11 +44,7 @@ func TestATreasuryAccountComesToAcceptPaymentsDuringAPayout(t *testing.T) {
 
 	k := &treasury.Keeper{Config: func() *config.Node { return c }, Active: func(context.Context) bool { return true }}
 	paying := make(chan struct{})
-	go k.Pay(ctx, client.Payout{Key: "k", From: "B", To: "B:1", Amount: 5}, func(context.Context, string, int64) error {
-		close(paying)
-		<-ctx.Done()
-		return ctx.Err()
-	})
+	go k.Pay(ctx, client.Payout{Key: "k", From: "B", To: "B:1", Amount: 5}, stuck{paying: paying})
 	<-paying
 	go k.Run(ctx)
 	n.Eventually("automatic acceptance", func() bool { account, _ := n.Wallet("B").Account(ctx, address); return account.AutoAccept })

@@ -3,19 +3,16 @@
 // The connector's own account then sees only plain transfers, so such money is never taken for a hop or counted as a trade,
 // and the payments have all that any other has: screening, receipts, and reconciling after a restore.
 //
-// Nothing is saved here. A payout's key is the wallet's, which pays once for it. All else only moves money between the connector's
-// two accounts on one ledger, by what their balances are now. So a kill, a takeover, a restore or a repeat can at worst leave
-// money in the treasury account, and the next sweep brings that in.
+// The provider is another firm. It can take what is in the treasury account, so its word never decides how much goes there.
+// Nothing is saved here: a payout's key is the wallet's, which pays once for it, and the ledger has the record of what was brought for it.
 package treasury
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,12 +52,8 @@ type account struct {
 	reach   reach
 	wallet  *client.Client
 	trouble string
-}
-
-// reach is all that a wallet's client was made from.
-type reach struct {
-	config.Treasury
-	urls, token string
+	// owed has the keys that a restored ledger may be waiting to put back, and when each was last asked for.
+	owed map[string]time.Time
 }
 
 func refuse(code protocol.Refusal, format string, args ...any) error {
@@ -83,56 +76,9 @@ func (k *Keeper) account(ledger string) *account {
 		k.accounts = map[string]*account{}
 	}
 	if k.accounts[ledger] == nil {
-		k.accounts[ledger] = &account{turn: make(chan struct{}, 1)}
+		k.accounts[ledger] = &account{turn: make(chan struct{}, 1), owed: map[string]time.Time{}}
 	}
 	return k.accounts[ledger]
-}
-
-// walletOf reads the token each time, since a restore of the ledger ends it.
-func (k *Keeper) walletOf(ledger string) (*client.Client, error) {
-	c := k.Config()
-	l := c.Network.Ledger(ledger)
-	switch {
-	case l == nil:
-		return nil, refuse(protocol.UnknownLedger, "the network has no ledger %.64q", ledger)
-	case k.Address(ledger) == "":
-		return nil, refuse(protocol.Unsupported, "the connector has no treasury account on %s: add [connector.treasury.%[1]s] to its file", ledger)
-	case c.Network.Member(l.Wallet) == nil || c.Network.Member(l.Wallet).API == "":
-		return nil, refuse(protocol.Unsupported, "the directory has no api for the wallet of %s", ledger)
-	}
-	a, r := k.account(ledger), reach{Treasury: c.Connector.Treasury[ledger], urls: c.Network.Member(l.Wallet).APIs()}
-	var err error
-	if r.token, err = config.ReadToken(c.Resolve(r.TokenFile)); err != nil {
-		return nil, refuse(protocol.Unsupported, "%v", err)
-	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if a.reach != r {
-		wallet := client.New(r.urls, r.token)
-		transport := &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute}
-		if r.CAFile != "" {
-			if transport.TLSClientConfig, err = config.TrustingAlso(c.Resolve(r.CAFile)); err != nil {
-				return nil, refuse(protocol.Unsupported, "%v", err)
-			}
-		}
-		// The wallet's firm chooses its URL, and must not be able to send us on to another.
-		wallet.HTTP = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-		wallet.PlainHTTP, a.reach, a.wallet = r.PlainHTTP, r, wallet
-	}
-	return a.wallet, nil
-}
-
-// explain makes a wallet's error one of the desk's.
-func explain(ledger string, err error) error {
-	switch refusal, refused := errors.AsType[*client.Error](err); {
-	case err == nil:
-		return nil
-	case !refused:
-		return refuse(protocol.Unavailable, "the wallet of %s has not answered: %v", ledger, err)
-	case refusal.Code == "unauthenticated":
-		return refuse(protocol.Unsupported, "the wallet of %s does not take the treasury account's token: ask its provider for a new one", ledger)
-	}
-	return err
 }
 
 // Run sweeps each account until ctx ends.
@@ -172,7 +118,7 @@ func (k *Keeper) sweep(ctx context.Context, ledger string) error {
 	}
 	found, err := wallet.Account(ctx, k.Address(ledger))
 	if err == nil && !found.AutoAccept { // As it is at first, and after a restore.
-		err = wallet.SetAutoAccept(ctx, found.Account, true)
+		err = wallet.SetAutoAccept(ctx, k.Address(ledger), true)
 	}
 	if err != nil || found.Available == 0 {
 		return err
@@ -183,11 +129,33 @@ func (k *Keeper) sweep(ctx context.Context, ledger string) error {
 	default:
 		return nil
 	}
-	swept, err := wallet.Sweep(ctx, found.Account)
+	if k.owes(ledger) {
+		return nil
+	}
+	swept, err := wallet.Sweep(ctx, k.Address(ledger))
 	if swept.Amount > 0 && err == nil {
 		slog.Info("money has come in from the treasury account", "ledger", ledger, "amount", swept.Amount)
 	}
 	return err
+}
+
+// owes reports whether a payout has lately waited to be put back. The ledger gives money to whichever such payment it suffices for,
+// so what was brought for one must stay until the others have brought theirs.
+func (k *Keeper) owes(ledger string) bool {
+	a := k.account(ledger)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	maps.DeleteFunc(a.owed, func(_ string, asked time.Time) bool { return time.Since(asked) > longestPayout })
+	return len(a.owed) > 0
+}
+
+func (k *Keeper) setOwed(ledger, key string, owed bool) {
+	a := k.account(ledger)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if delete(a.owed, key); owed {
+		a.owed[key] = time.Now()
+	}
 }
 
 // Trouble says why the last sweep of a ledger's account failed, or is empty.
@@ -219,91 +187,4 @@ func (k *Keeper) Payments(ctx context.Context, ledger string, before uint64) (cl
 	}
 	history, err := wallet.History(ctx, k.Address(ledger), before)
 	return history, explain(ledger, err)
-}
-
-// orderOf returns the wallet that is to have a payout's order.
-func (k *Keeper) orderOf(p *client.Payout) (*client.Client, client.Order, error) {
-	o := client.Order{
-		Key: p.Key, Sender: k.Address(p.From), Receiver: p.To, Memo: p.Reference, Mode: p.Mode,
-		Amount: p.Amount, MaxCost: p.MaxCost, Send: p.Send, MinAmount: p.MinAmount,
-	}
-	wallet, err := k.walletOf(p.From)
-	if err != nil {
-		return nil, o, err
-	}
-	to, err := protocol.ParseAddress(p.To)
-	if err != nil {
-		return nil, o, refuse(protocol.Malformed, "%v", err)
-	}
-	if to.Account == k.Config().Principal().Name {
-		o.Receiver = k.Address(to.Ledger)
-		_, err = k.walletOf(to.Ledger)
-	}
-	return wallet, o, err
-}
-
-// Quote prices a payout.
-func (k *Keeper) Quote(ctx context.Context, p client.Payout) (client.Quote, error) {
-	wallet, o, err := k.orderOf(&p)
-	if err != nil {
-		return client.Quote{}, err
-	}
-	q, err := wallet.Quote(ctx, o)
-	return q, explain(p.From, err)
-}
-
-// Pay makes a payout. bring moves an amount from the connector's own account to an address.
-func (k *Keeper) Pay(ctx context.Context, p client.Payout, bring func(ctx context.Context, to string, amount int64) error) (none client.Payment, _ error) {
-	wallet, o, err := k.orderOf(&p)
-	if err != nil {
-		return none, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, longestPayout)
-	defer cancel()
-	select {
-	case k.account(p.From).turn <- struct{}{}:
-		defer func() { <-k.account(p.From).turn }()
-	case <-ctx.Done():
-		return none, refuse(protocol.Unavailable, "another payout from %s is still under way", p.From)
-	}
-	payment, err := order(ctx, wallet, o, bring)
-	if err != nil {
-		return none, explain(p.From, err)
-	}
-	if !payment.State.Final() {
-		if ended, err := wallet.Wait(ctx, o.Sender, o.Key); err == nil {
-			return ended, nil
-		}
-	}
-	return payment, nil
-}
-
-func order(ctx context.Context, wallet *client.Client, o client.Order, bring func(context.Context, string, int64) error) (client.Payment, error) {
-	// A restored ledger calls a key unavailable while it waits to put that payment back, and it may be waiting for this very money.
-	payment, err := wallet.Repeat(ctx, o)
-	refusal, _ := errors.AsType[*client.Error](err)
-	if refusal == nil || refusal.Code != string(protocol.NotFound) && refusal.Code != string(protocol.Unavailable) {
-		return payment, err
-	}
-	// The quote also refuses a bad order before any money has moved. One with no limit may be a hundredth worse, to go round a connector that refuses.
-	q, err := wallet.Quote(ctx, o)
-	switch {
-	case err != nil:
-		return payment, err
-	case o.Send != 0:
-		o.MinAmount = cmp.Or(o.MinAmount, q.Amount-q.Amount/100)
-	default:
-		o.MaxCost = cmp.Or(o.MaxCost, min(q.Cost+q.Cost/100, int64(protocol.MaxAmount)))
-	}
-	found, err := wallet.Account(ctx, o.Sender)
-	if err == nil && found.Standing != "active" { // What we brought could not be swept back.
-		return payment, refuse(protocol.AccountFrozen, "the treasury account %s is %s: ask its provider", o.Sender, found.Standing)
-	}
-	if short := cmp.Or(o.Send, o.MaxCost) - found.Available; err == nil && short > 0 {
-		err = bring(ctx, o.Sender, short)
-	}
-	if err != nil {
-		return payment, err
-	}
-	return wallet.Pay(ctx, o)
 }
