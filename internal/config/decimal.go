@@ -12,7 +12,7 @@ import (
 // A price is a rate as people write it, in whole units: "0.88 KES per JPY". It names both assets,
 // since a bare 28.45 may be either way up, and a pair with no reverse has nothing else to catch that.
 
-var priceSyntax = regexp.MustCompile(`^(\d{1,19}(?:\.\d{1,19})?)(?: *(\pL\S*?)(?: +per +| */ *)(\S+))?$`)
+var priceSyntax = regexp.MustCompile(`^(\d{1,19}(?:\.\d{1,19})?)(?: *(\pL\S*?)( +per +| */ *)(\S+))?$`)
 
 // ParsePrice returns the exact rate of a pair between two ledgers. Either asset may come first. If they are the same, it is what is asked for one that is paid out.
 func ParsePrice(text string, from, to *Ledger) (rate [2]uint64, _ error) {
@@ -21,12 +21,14 @@ func ParsePrice(text string, from, to *Ledger) (rate [2]uint64, _ error) {
 		return rate, fmt.Errorf("%.80q is not a price: write it like '1.25 %s per %s'", text, from.Asset, to.Asset)
 	}
 	names := func(a, b *Ledger) bool {
-		return strings.EqualFold(parts[2], a.Asset) && strings.EqualFold(parts[3], b.Asset)
+		return strings.EqualFold(parts[2], a.Asset) && strings.EqualFold(parts[4], b.Asset)
 	}
 	asked, _ := new(big.Rat).SetString(parts[1])
 	switch {
 	case asked.Sign() == 0:
 		return rate, fmt.Errorf("a price must be above zero")
+	case strings.Contains(parts[3], "/"):
+		return rate, fmt.Errorf("a slash can be read either way up: write '%s %.16s per %.16s' if you mean what currency markets do, or else '%[1]s %.16[3]s per %.16[2]s'", parts[1], parts[4], parts[2])
 	case names(from, to), parts[2] == "" && from.Asset == to.Asset:
 	case names(to, from):
 		asked.Inv(asked)
