@@ -112,8 +112,8 @@ func (s *server) prices(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) feed(w http.ResponseWriter, r *http.Request) error {
-	var feed client.Feed
-	if err := jsonapi.Decode(w, r, &feed); err != nil {
+	feed, err := readFeed(w, r)
+	if err != nil {
 		return err
 	}
 	wrong, err := await(r.Context(), s, func(now protocol.Instant, c connector.Priced, done func(error)) { done(c.Feed(now, &feed)) })

@@ -44,8 +44,8 @@ func (s *server) payments(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) quote(w http.ResponseWriter, r *http.Request) error {
-	var p client.Payout
-	if err := jsonapi.Decode(w, r, &p); err != nil {
+	p, err := readPayout(w, r)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
@@ -58,8 +58,8 @@ func (s *server) quote(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) pay(w http.ResponseWriter, r *http.Request) error {
-	var p client.Payout
-	if err := jsonapi.Decode(w, r, &p); err != nil {
+	p, err := readPayout(w, r)
+	if err != nil {
 		return err
 	}
 	if strings.Trim(p.Key, "./") == "" || len(p.Key) > maxKey {
