@@ -161,15 +161,20 @@ func (s *session) verify(text []byte, trustFile string, directories ...*config.D
 	if flaw := r.Verify(ledger.Wallet, verifier.Trust.Keys()); flaw != protocol.OK {
 		return refusal(flaw, "the receipt is NOT valid: %s", flaws[flaw])
 	}
-	result := map[string]any{"valid": true, "id": r.Terms.ID(), "mode": r.Terms.Mode, "details": d}
 	stolen, checked := stolenKeys(&r, directories)
+	proven := !forgeable(&r, stolen)
+	result := map[string]any{"valid": proven, "id": r.Terms.ID(), "mode": r.Terms.Mode, "details": d}
 	if result["revocations_checked"] = checked; checked || len(stolen) > 0 {
 		result["revoked"] = stolen
 	}
-	return s.answer(result, func() {
+	err = s.answer(result, func() {
 		amount := currency{Asset: ledger.Asset, Scale: int(ledger.Scale)}.format(int64(d.Amount))
 		from := strings.TrimSpace(d.Sender.String() + " " + memoOf(d.Memo))
-		s.say("%s %s signed for %s from %s.", green.of("Valid."), d.Receiver, bold.of(amount), from)
+		if proven {
+			s.say("%s %s signed for %s from %s.", green.of("Valid."), d.Receiver, bold.of(amount), from)
+		} else {
+			s.say("%s It says that %s signed for %s from %s, but a thief may have made it.", red.of("NOT proven."), d.Receiver, bold.of(amount), from)
+		}
 		if d.Returns != (protocol.PaymentID{}) {
 			s.say("It returns the payment %s.", d.Returns)
 		}
@@ -188,10 +193,16 @@ func (s *session) verify(text []byte, trustFile string, directories ...*config.D
 			if key.Unlisted {
 				what = "keys as stolen since %s, and does not list one that signed this. That is older, and may be stolen too, unless your directory is out of date."
 			}
-			s.say("%s %s has revoked "+what+" A thief can sign for any date, so confirm the payment with the receiver's provider.",
-				bold.of("Warning:"), key.Signer, moment(key.Since.Time()))
+			if !proven {
+				what += " A thief can sign for any date, so confirm the payment with the receiver's provider."
+			}
+			s.say("%s %s has revoked "+what, bold.of("Warning:"), key.Signer, moment(key.Since.Time()))
 		}
 	})
+	if err == nil && !proven {
+		return &ExitError{Status: 1}
+	}
+	return err
 }
 
 // A stolenKey is one that signed a receipt, and that its firm has revoked.
@@ -199,10 +210,23 @@ type stolenKey struct {
 	Signer string `json:"signer"`
 	protocol.Revocation
 	Unlisted bool `json:"unlisted,omitempty"` // It may instead be an honest key that is newer than the directory.
+	notary   bool
 }
 
-// stolenKeys looks at the signers of a receipt that has been verified. They do not make it
-// invalid: a firm revokes all its old keys, and its honest receipts cannot be told from a thief's.
+// forgeable reports whether thieves could have made a receipt. An honest notary shows that the receiver's signature came by the deadline.
+func forgeable(r *protocol.Receipt, stolen []stolenKey) bool {
+	notaries := 0
+	for _, key := range stolen {
+		if key.notary {
+			notaries++
+		} else if r.Terms.Mode != protocol.Atomic || r.Terms.Deadline >= key.Since {
+			return true
+		}
+	}
+	return notaries > 0 && notaries > r.Committee.F()
+}
+
+// stolenKeys looks at the signers of a receipt that has been verified.
 func stolenKeys(r *protocol.Receipt, directories []*config.Directory) (stolen []stolenKey, allListed bool) {
 	signers := []protocol.Member{{Identity: r.Grant.Identity, Key: r.Terms.Signer()}}
 	if r.Terms.Mode == protocol.Atomic {
@@ -215,10 +239,11 @@ func stolenKeys(r *protocol.Receipt, directories []*config.Directory) (stolen []
 		entries = append(entries, d.Signed.All().Entries...) // Those of expelled firms too.
 	}
 	stolen, allListed = []stolenKey{}, true
-	for _, m := range signers {
+	for i, m := range signers {
 		allListed = allListed && slices.ContainsFunc(entries, func(e protocol.Entry) bool { return e.Identity == m.Identity })
 		for _, e := range entries {
-			if key, ok := revocationOf(&e, m.Key.Key()); ok && m.Identity == e.Identity && !slices.Contains(stolen, key) {
+			key, ok := revocationOf(&e, m.Key.Key())
+			if key.notary = i > 0; ok && m.Identity == e.Identity && !slices.Contains(stolen, key) {
 				stolen = append(stolen, key)
 			}
 		}

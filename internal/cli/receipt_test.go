@@ -23,3 +23,20 @@ func TestAKeyNewerThanTheDirectoryIsNotCalledRevoked(t *testing.T) {
 		t.Errorf("a full entry cannot tell a new key from an old one, and must say so: %+v, %v", got, ok)
 	}
 }
+
+func TestOnlyAnHonestNotaryDatesAReceiptBeforeATheft(t *testing.T) {
+	before, after, notary := stolenKey{Revocation: protocol.Revocation{Since: 100}}, stolenKey{Revocation: protocol.Revocation{Since: 101}}, stolenKey{notary: true}
+	for _, c := range []struct {
+		mode   protocol.Mode
+		stolen []stolenKey
+		want   bool
+	}{
+		{protocol.Universal, nil, false}, {protocol.Universal, []stolenKey{after}, true},
+		{protocol.Atomic, []stolenKey{before}, true}, {protocol.Atomic, []stolenKey{after, notary}, false}, {protocol.Atomic, []stolenKey{notary, notary}, true},
+	} {
+		r := &protocol.Receipt{Terms: protocol.Terms{Mode: c.mode, Deadline: 100}, Committee: &protocol.Committee{Members: make([]protocol.Member, 4)}}
+		if forgeable(r, c.stolen) != c.want {
+			t.Errorf("%+v", c)
+		}
+	}
+}

@@ -17,7 +17,7 @@ const revokedSignerNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commi
  "notaries": [{"id": "N0"}], "trust": {"all": {"notaries": ["N0"], "f": 0}},
  "connectors": [{"id": "K", "trust": "all", "accounts": {"A": 0, "B": 1000}, "pairs": [{"from": "A", "to": "B", "rate": [1, 1], "fee": 1}]}]}`
 
-// A thief can date a receipt as it likes, so whoever checks one must be told that its key was stolen. An honest one must still verify.
+// A thief can date a receipt as it likes, so whoever checks one must be told that its key was stolen, by the exit status too.
 func TestVerifyWarnsOfARevokedSigner(test *testing.T) {
 	slow.Test(test)
 	const files = " --directory relay-net/directory.json --identities relay-net/identities"
@@ -36,15 +36,15 @@ func TestVerifyWarnsOfARevokedSigner(test *testing.T) {
 		t.Errorf("none of its signers' keys was stolen: %s", output)
 	}
 	change("B.wallet", "--stolen 24h")
-	t.run("relay verify paid.json", "Valid.", "B/wallet has revoked")
+	t.expect(1, "relay verify paid.json", "NOT proven.", "B/wallet has revoked")
 	change("N0", "--stolen 24h")
-	t.run("relay verify paid.json", "Valid.", "B/wallet has revoked", "N0 has revoked")
+	t.expect(1, "relay verify paid.json", "NOT proven.", "B/wallet has revoked", "N0 has revoked")
 
 	t.check(os.Rename(filepath.Join(t.dir, "relay-net", "directory.json"), filepath.Join(t.dir, "elsewhere.json")))
 	t.run("relay verify paid.json", "Valid.", "Revocations were not checked")
 	t.run("relay verify paid.json --json", `"revocations_checked": false`)
-	t.run("mkdir post && cp paid.json post && cp elsewhere.json post/directory.json && relay verify post/paid.json", "B/wallet has revoked")
-	t.run("relay verify paid.json --directory elsewhere.json --json", `"valid": true`, `"signer": "B/wallet"`)
+	t.expect(1, "mkdir post && cp paid.json post && cp elsewhere.json post/directory.json && relay verify post/paid.json", "B/wallet has revoked")
+	t.expect(1, "relay verify paid.json --directory elsewhere.json --json", `"valid": false`, `"signer": "B/wallet"`)
 }
 
 // The entry has room for the grants of 16 keys, and a theft revokes only those. The stolen file has the older ones too.
@@ -62,5 +62,5 @@ func TestVerifyWarnsOfAKeyTooOldToBeRevoked(test *testing.T) {
 	}
 	t.run("relay verify paid.json --json", `"revoked": []`)
 	t.run(fmt.Sprintf(change, " --stolen 24h"+files))
-	t.run("relay verify paid.json", "Valid.", "B/wallet has revoked")
+	t.expect(1, "relay verify paid.json", "NOT proven.", "B/wallet has revoked")
 }
