@@ -6,8 +6,8 @@
 //	})
 //	payment, err = wallet.Wait(ctx, payment.Sender, payment.Key)
 //
-// A refused request returns an *Error. After the code "unavailable", or any other
-// kind of error, the request may or may not have taken effect, and it is always safe to repeat it.
+// A refused request returns an *Error. ClassOf says of any error whether the request may have taken effect.
+// It is always safe to repeat one under the same key.
 package client
 
 import (
@@ -303,8 +303,9 @@ func (c *Client) do(ctx context.Context, at *tenure, method, path string, body a
 		return response, err
 	}
 	defer response.Body.Close()
+	const longestRefusal = 1 << 20
 	refusal := new(Error)
-	if json.NewDecoder(response.Body).Decode(refusal) != nil || refusal.Code == "" {
+	if json.NewDecoder(io.LimitReader(response.Body, longestRefusal)).Decode(refusal) != nil || refusal.Code == "" || !refusal.comesWith(response.StatusCode) {
 		return nil, fmt.Errorf("%s %s: %s", method, path, response.Status)
 	}
 	return nil, refusal

@@ -55,7 +55,7 @@ type Transfer struct {
 	Reference string `json:"reference,omitempty"`
 }
 
-// Transfer returns nil once the money has moved. After any error but a refusal, repeat it with the same key.
+// Transfer returns nil once the money has moved. Unless its error is Final, repeat it with the same key.
 func (d *Desk) Transfer(ctx context.Context, t Transfer) error {
 	if err := checkText(t.Key, t.Reference); err != nil {
 		return err

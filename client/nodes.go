@@ -89,7 +89,7 @@ func (c *Client) atActive(ctx context.Context, try func(context.Context, *tenure
 		at := c.nodes.current()
 		err := c.attempt(ctx, at, func(ctx context.Context) error { return try(ctx, at, doubt != nil) })
 		refusal, refused := errors.AsType[*Error](err)
-		if op, ok := errors.AsType[*net.OpError](err); changes && err != nil && !refused && (!ok || op.Op != "dial") {
+		if op, ok := errors.AsType[*net.OpError](err); changes && err != nil && ClassOf(err) == Unknown && (!ok || op.Op != "dial") {
 			doubt = err
 		} else if err != nil && doubt != nil {
 			err = doubt

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -140,7 +139,7 @@ func (s *Stream) broken() error {
 // resume opens the stream again after an error, or returns the error that no try would mend.
 func (s *Stream) resume(err error) error {
 	for err != nil {
-		if refusal, ok := errors.AsType[*Error](err); !s.resumes || ok && refusal.Code != "busy" && refusal.Code != "unavailable" {
+		if !s.resumes || !Passing(err) {
 			return err
 		}
 		var takenOver <-chan struct{}

@@ -41,7 +41,8 @@ func (d *Desk) Positions(ctx context.Context) ([]Position, error) {
 }
 
 // A Payout is an ordinary payment of a connector's own money. The amounts are as in an Order.
-// With neither MaxCost nor MinAmount, it may be a hundredth worse than its quote.
+// With neither MaxCost nor MinAmount, it may be a hundredth worse than its quote. An Amount may then cost
+// at most a tenth more than it is worth at the connector's own price, and needs a MaxCost if there is no such price.
 type Payout struct {
 	Key       string `json:"key"`  // The connector pays at most once for a key from one ledger.
 	From      string `json:"from"` // A ledger on which it has a treasury account.
@@ -59,7 +60,7 @@ func (d *Desk) Quote(ctx context.Context, p Payout) (Quote, error) {
 	return call[Quote](ctx, d.c, "POST", "/quotes", p)
 }
 
-// Pay returns a payout once it has ended, or is pending after a minute. After any error but a refusal, repeat it with the same key.
+// Pay returns a payout once it has ended, or is pending after a minute. Unless its error is Final, repeat it with the same key.
 func (d *Desk) Pay(ctx context.Context, p Payout) (Payment, error) {
 	if err := checkText(p.Key, p.Reference); err != nil {
 		return Payment{}, err

@@ -135,7 +135,8 @@ func bookFreezeCommand(lift bool) *cobra.Command {
 	_ = cmd.MarkFlagRequired("reason")
 	return o.atBook(cmd, func(book *operating.Book, args []string) error {
 		order.Key, order.Account = cmp.Or(order.Key, client.NewKey()), args[0]
-		return o.printBookAccount(book.Freeze(o.ctx, order))
+		account, err := book.Freeze(o.ctx, order)
+		return o.printBookAccount(account, keyed(order.Key, err))
 	})
 }
 

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"math/big"
@@ -15,7 +14,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/protocol"
 )
 
 func deskCommand() *cobra.Command {
@@ -122,10 +120,7 @@ func deskTransferCommand() *cobra.Command {
 			return err
 		}
 		if err := desk.Transfer(s.ctx, t); err != nil {
-			if definite, ok := errors.AsType[*client.Error](err); ok && definite.Code != string(protocol.Unavailable) {
-				return err
-			}
-			return &unknownOutcome{refusal(protocol.Unavailable, "the money may or may not have moved: repeat the command with --key %s (%v)", t.Key, err), t.Key}
+			return keyed(t.Key, err)
 		}
 		return s.answer(t, func() { s.say("Moved %s to %s.", bold.of(s.money.format(t.To, t.Amount)), t.To) })
 	})

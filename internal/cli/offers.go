@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -100,7 +99,7 @@ func (s *session) answerOffer(wallet *client.Client, offer client.Payment, answe
 	}
 	defer events.Close()
 	err = answer(wallet, s.ctx, offer.ID)
-	if refused, ok := errors.AsType[*client.Error](err); ok && refused.Code != string(protocol.Unavailable) {
+	if err != nil && client.ClassOf(err) != client.Unknown {
 		return offer, err
 	}
 	for err == nil {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"strings"
 	"time"
@@ -218,8 +219,7 @@ func (o *operator) exchange(command wire.Value) (*protocol.Reply, error) {
 	case err != nil && err != operating.ErrSilent:
 		return nil, err
 	case reply == nil && o.key != "":
-		return nil, &unknownOutcome{refusal(protocol.Unavailable,
-			"%s did not answer, and may or may not have done it: repeat the command with --key %s", o.ledger.ID, o.key), o.key}
+		return nil, keyed(o.key, fmt.Errorf("%s did not answer", o.ledger.ID))
 	case reply == nil:
 		return nil, refusal(protocol.Unavailable, "%s did not answer: it is safe to repeat the command", o.ledger.ID)
 	}
@@ -235,8 +235,11 @@ func (o *operator) do(command wire.Value) error {
 	case reply.Refusal == protocol.Lookalike:
 		return refusal(reply.Refusal, "%s has an account whose name differs only in case, in - and _, in zeros in front, "+
 			"or in characters that look alike. A slip would pay a stranger, so choose another name", o.ledger.ID)
-	case reply.Refusal != protocol.OK:
-		return refusal(reply.Refusal, "%s refused %s, and changed nothing", o.ledger.ID, o.config.Name)
+	case reply.Refusal == protocol.OK:
+		return nil
 	}
-	return nil
+	if doubt := refusal(reply.Refusal, "%s cannot say whether that key has moved money", o.ledger.ID); o.key != "" && client.ClassOf(doubt) == client.Unknown {
+		return keyed(o.key, doubt)
+	}
+	return refusal(reply.Refusal, "%s refused %s, and changed nothing", o.ledger.ID, o.config.Name)
 }

@@ -194,16 +194,16 @@ func (s *session) pay(wallet *client.Client, o client.Order, f payFlags) error {
 		return err
 	}
 	p, err := s.start(wallet, o)
-	if _, named := errors.AsType[*client.Error](err); named && !refused(err, protocol.Unavailable) {
+	if err != nil && client.ClassOf(err) != client.Unknown {
 		return err
 	}
 	if err == nil && !f.noWait {
 		p, err = s.finish(wallet, p)
 	}
-	if err != nil { // Whatever its name, it says nothing of the order.
-		unknown := refusal(protocol.Unavailable, "%s\nThe payment may still go through. To find out: %s",
-			strings.TrimPrefix(err.Error(), string(protocol.Unavailable)+": "), s.pasteable("status", o.Sender, o.Key))
-		return &unknownOutcome{unknown, o.Key}
+	if client.ClassOf(err) == client.Unknown && !client.Passing(err) {
+		return unknown(o.Key, err, "The key is "+printable(o.Key)+".")
+	} else if err != nil { // Whatever its name, it says nothing of the order.
+		return unknown(o.Key, err, "The payment may still go through. To find out: "+s.pasteable("status", o.Sender, o.Key))
 	}
 	if err := s.printPayment(p); err != nil {
 		return err
@@ -226,7 +226,10 @@ func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, 
 	asked := o
 	if o.MaxCost == 0 && o.MinAmount == 0 && o.Quote == "" {
 		q, err := wallet.Quote(s.ctx, o)
-		if err != nil {
+		if err != nil { // An earlier try may have arrived since, and taken the route's money.
+			if p, again := s.earlier(wallet, asked); !refused(again, protocol.NotFound) {
+				return p, again
+			}
 			return client.Payment{}, err
 		}
 		if o.Mode = q.Mode; o.Send == 0 {

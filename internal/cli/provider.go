@@ -223,11 +223,8 @@ func cashCommand(name, short, did string, move func(*client.Client, context.Cont
 		}
 		cash.Key = cmp.Or(cash.Key, client.NewKey())
 		p, err := move(wallet, s.ctx, args[0], cash)
-		if _, named := errors.AsType[*client.Error](err); named {
-			return err
-		} else if err != nil {
-			return &unknownOutcome{refusal(protocol.Unavailable,
-				"the wallet did not answer, and may or may not have done it: repeat the command with --key %s", printable(cash.Key)), cash.Key}
+		if err != nil {
+			return keyed(cash.Key, err)
 		}
 		return s.answer(p, func() { s.say(did, bold.of(s.money.format(args[0], p.Amount)), args[0]) })
 	})

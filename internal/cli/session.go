@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -106,6 +107,23 @@ type unknownOutcome struct {
 }
 
 func (e *unknownOutcome) Unwrap() error { return e.error }
+
+// keyed takes the error of a call that has a key. Unless the call surely had no effect, the key is shown.
+func keyed(key string, err error) error {
+	if err == nil || client.ClassOf(err) != client.Unknown {
+		return err
+	}
+	return unknown(key, err, "It may or may not have been done: repeat the command with --key "+printable(key))
+}
+
+// unknown keeps the name only of a refusal that a repeat would get again, such as too_old.
+func unknown(key string, err error, advice string) error {
+	code := protocol.Unavailable
+	if client.ClassOf(err) == client.Unknown && !client.Passing(err) {
+		code = wallet.RefusalOf(err)
+	}
+	return &unknownOutcome{refusal(code, "%s\n%s", strings.TrimPrefix(err.Error(), string(code)+": "), advice), key}
+}
 
 func (s *session) network() (*local.Network, error) {
 	n, err := local.Open(s.net)

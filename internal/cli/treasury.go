@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -65,7 +64,8 @@ func deskPayCommand() *cobra.Command {
 		Use: "pay CONFIG|CONNECTOR FROM TO [AMOUNT]", Short: "Pay anybody on any ledger out of the account on FROM, or rebalance by paying itself", Args: cobra.MinimumNArgs(3),
 		Long: `Pay anybody on any ledger out of the connector's account on the ledger FROM, through other connectors.
 
-AMOUNT is exactly what TO gets. Without --max-cost or --min-amount, the price may be 1% worse than its quote.`,
+AMOUNT is exactly what TO gets. Without --max-cost or --min-amount, the price may be 1% worse than its quote.
+AMOUNT may then cost at most 10% more than at the connector's own price, and needs --max-cost if there is no such price.`,
 		Example: "  relay desk pay savanna/node.toml kenya japan:savanna 2,000,000 --key rebalance-7 --reference 'deal 7'",
 	}
 	cmd.Flags().StringVar(&p.Key, "key", "", "a name for the payment: repeating it never pays twice (default: a new one)")
@@ -111,10 +111,8 @@ func (s *session) quotePayout(desk *client.Desk, p client.Payout) error {
 
 func (s *session) payOut(desk *client.Desk, p client.Payout) error {
 	payment, err := desk.Pay(s.ctx, p)
-	if definite, ok := errors.AsType[*client.Error](err); err != nil && (!ok || definite.Code == string(protocol.Unavailable)) {
-		return &unknownOutcome{refusal(protocol.Unavailable, "the payment may or may not have been made: repeat the command with --key %s (%v)", p.Key, err), p.Key}
-	} else if err != nil {
-		return err
+	if err != nil {
+		return keyed(p.Key, err)
 	}
 	if err := s.printPayment(payment); err != nil || payment.State == client.Paid {
 		return err

@@ -155,6 +155,9 @@ func TestATransferLeavesWhatPaymentsHaveBeenPromised(t *testing.T) {
 	if sent, _ := transfer(money-600, protocol.Reply{Body: &protocol.Escrow{State: protocol.Executed}}); !sent {
 		t.Error("a repeat is refused for the money that it has moved")
 	}
+	if sent, outcome := transfer(money-600, protocol.Reply{Refusal: protocol.NotAuthorized}); sent || outcome != protocol.Unavailable {
+		t.Errorf("a repeat whose record cannot be read ends as %q", outcome)
+	}
 	if sent, outcome := transfer(money-600, protocol.Reply{Refusal: protocol.Archived}); sent || outcome != protocol.TooOld {
 		t.Errorf("a repeat whose volume is away ends as %q", outcome)
 	}

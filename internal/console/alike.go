@@ -3,7 +3,6 @@ package console
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -117,7 +116,7 @@ func (c *Console) pay(r *http.Request) (any, error) {
 		return nil, err
 	}
 	p, err := w.Pay(r.Context(), o.Order)
-	if refusal, refused := errors.AsType[*client.Error](err); err == nil || refused && refusal.Code != string(protocol.Unavailable) {
+	if err == nil || client.ClassOf(err) != client.Unknown {
 		c.unanswered.remove(o.Order)
 	}
 	return p, err

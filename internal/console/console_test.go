@@ -149,7 +149,7 @@ func TestOnlyTheDemoKills(t *testing.T) {
 func TestAFirmActsOnlyThroughItsOwnWallet(t *testing.T) {
 	c := firm(t, nil, "kenya/wallet")
 	c.standIn(t, "kenya/wallet", func(w http.ResponseWriter, r *http.Request) {
-		w.WriteHeader(http.StatusConflict)
+		w.WriteHeader(http.StatusUnprocessableEntity)
 		saying(client.Error{Code: "echo", Message: r.Header.Get("Authorization") + " " + r.URL.RequestURI()})(w, r)
 	})
 	for _, route := range []string{"POST /api/quote", "POST /api/pay", "GET /api/payment", "GET /api/receipt"} {

@@ -14,6 +14,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 //go:embed web
@@ -75,6 +76,9 @@ func (c *Console) serve(h handler) http.HandlerFunc {
 			err = errors.New("the node does not answer: it may be down, or out of this console's reach")
 		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok {
+			if client.ClassOf(refusal) == client.Unknown { // The pages take any code but this and "failed" to mean that nothing was done.
+				refusal = wallet.Refuse(protocol.Unavailable, "%s", refusal.Message)
+			}
 			answer(w, http.StatusUnprocessableEntity, refusal)
 		} else if err != nil {
 			answer(w, http.StatusBadGateway, wallet.Refuse("failed", "%v", err))

@@ -88,7 +88,7 @@ components:
     token: {type: http, scheme: bearer, description: "The token in the operator's [admin] token_file."}
   responses:
     Error:
-      description: 400 malformed; 401 not_authorized; 404 not_found; 409 key_reused; 503 unavailable; 422 any other refusal, such as unknown_account, archived or busy.
+      description: 400 malformed; 401 not_authorized; 404 not_found; 409 key_reused; 429 busy; 503 unavailable or disk_full; 422 any other refusal, such as unknown_account or archived.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     Error:

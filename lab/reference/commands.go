@@ -21,7 +21,7 @@ func commands(p *page) {
 	p.block("# Commands")
 	p.block("`relay COMMAND --help` prints the same. A flag that would have no effect where it stands is refused. Times are shown in UTC, as in `2027-01-04T09:30:00Z`, which is how `--from` and `--until` take them.")
 	p.block("The exit status is 1 for a refusal, a refund or a failure, and 2 for a mistake in usage. It is 3 if another process has taken a wallet's place, and 4 if a payment was made but its receipt could not then be saved.\n" +
-		"With `--json`, an error is `{\"error\": {\"code\", \"message\"}}`, with one of [the refusals](refusals.md) or `failed` as its code. If money may have moved, the code is `unavailable`, and a `key` beside the error says what to repeat the command with.")
+		"With `--json`, an error is `{\"error\": {\"code\", \"message\"}}`, with one of [the refusals](refusals.md) or `failed` as its code. If money may have moved, the code is `unavailable`, or one such as `too_old` if no repeat would find out, and a `key` beside the error says what to repeat the command with.")
 
 	p.block("## Flags that many commands have")
 	p.table("Flag", "Meaning")

@@ -22,9 +22,15 @@ func malformed(format string, args ...any) error {
 	return &client.Error{Code: string(protocol.Malformed), Message: fmt.Sprintf(format, args...)}
 }
 
-var statuses = map[protocol.Refusal]int{
-	protocol.Malformed: http.StatusBadRequest, protocol.NotAuthorized: http.StatusUnauthorized, protocol.NotFound: http.StatusNotFound,
-	protocol.Unavailable: http.StatusServiceUnavailable, protocol.KeyReused: http.StatusConflict,
+// status is a wallet's for whatever may pass, and otherwise as the two documents have it.
+func status(refused *client.Error) int {
+	switch code := protocol.Refusal(refused.Code); {
+	case code == protocol.NotAuthorized:
+		return http.StatusUnauthorized
+	case client.Passing(refused), code == protocol.Malformed, code == protocol.NotFound, code == protocol.KeyReused:
+		return refused.Status()
+	}
+	return http.StatusUnprocessableEntity
 }
 
 // Refuse answers with an error. One that is no *client.Error counts as a passing one.
@@ -33,11 +39,7 @@ func Refuse(w http.ResponseWriter, err error) {
 	if !ok {
 		refused = &client.Error{Code: string(protocol.Unavailable), Message: err.Error()}
 	}
-	status, listed := statuses[protocol.Refusal(refused.Code)]
-	if !listed {
-		status = http.StatusUnprocessableEntity
-	}
-	answer(w, status, refused)
+	answer(w, status(refused), refused)
 }
 
 // Answer is for a call that has succeeded.

@@ -86,7 +86,7 @@ func insist[T any](ctx context.Context, limit time.Duration, call func(context.C
 
 // lasting returns the refusal in an error, unless a repeat may be taken.
 func lasting(err error) *client.Error {
-	if code := customer.RefusalOf(err); code == protocol.Busy || code == protocol.Unavailable {
+	if client.Passing(err) {
 		return nil
 	}
 	refusal, _ := errors.AsType[*client.Error](err)

@@ -57,7 +57,7 @@ func (s *server) serve(h handler) http.HandlerFunc {
 			if refusal.RetryAfterMS > 0 {
 				w.Header().Set("Retry-After", strconv.FormatInt((refusal.RetryAfterMS+999)/1000, 10))
 			}
-			answer(w, status(refusal), refusal)
+			answer(w, refusal.Status(), refusal)
 		case err != nil:
 			// The call may yet take effect, and any answer would say that it has not.
 			if r.Context().Err() == nil {
@@ -139,7 +139,7 @@ func (s *server) forStrangers(h func(w http.ResponseWriter, r *http.Request, sou
 // refuseStranger wraps a refusal as Open Payments does, and lets web pages read it.
 func refuseStranger(w http.ResponseWriter, why *client.Error) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
-	answer(w, status(why), map[string]any{"error": map[string]any{"code": why.Code, "description": why.Message}})
+	answer(w, why.Status(), map[string]any{"error": map[string]any{"code": why.Code, "description": why.Message}})
 }
 
 func answer(w http.ResponseWriter, status int, v any) {
@@ -174,28 +174,6 @@ func borrowText() *bytes.Buffer { return texts.Get().(*bytes.Buffer) }
 func returnText(text *bytes.Buffer) {
 	text.Reset()
 	texts.Put(text)
-}
-
-func status(refusal *client.Error) int {
-	switch protocol.Refusal(refusal.Code) {
-	case protocol.Malformed, protocol.BadAmount:
-		return http.StatusBadRequest
-	case unauthenticated:
-		return http.StatusUnauthorized
-	case protocol.NotAuthorized:
-		return http.StatusForbidden
-	case protocol.NotFound, protocol.UnknownAccount, noSuchCall:
-		return http.StatusNotFound
-	case protocol.KeyReused:
-		return http.StatusConflict
-	case protocol.TooOld, protocol.Archived:
-		return http.StatusGone
-	case protocol.Busy:
-		return http.StatusTooManyRequests
-	case protocol.Unavailable, protocol.DiskFull:
-		return http.StatusServiceUnavailable
-	}
-	return http.StatusUnprocessableEntity
 }
 
 // spend makes the caller wait until it has paid for some work.
