@@ -12,7 +12,7 @@ We gave the connector a second, ordinary account with each provider. Its desk is
 | The connector has a wallet's sender and receiver in it. | Nothing | Orders, receipts, screening and reconciling | Nobody new |
 | **A treasury account** | Nothing | Nothing | The provider, for the second that money is there |
 
-The desk saves nothing. A payout's key is the wallet's, and all else moves money between the connector's two accounts by their present balances. So a kill, a takeover, a restore or a repeat can at worst leave money in the treasury account, from which the next sweep brings it.
+The desk saves nothing. A payout's key is the wallet's, and all else moves money between the connector's two accounts. At first that went by their present balances, which [trusted the provider](bugs/5190-a-provider-has-the-desk-bring-all-its-money.md). So a kill, a takeover, a restore or a repeat can at worst leave money in the treasury account, from which the next sweep brings it.
 `TestATreasurersLife` deals among such faults on real processes, and then accounts for the money.
 
 That life first ran on one seed. Of six more, two found that payouts could keep an account from accepting payments ([bug 4280](bugs/4280-payouts-keep-a-treasury-account-from-accepting.md)). One then found a fault in the life itself: its treasurer waited for the breaks to clear before it repeated the payouts of the disaster's own day, which is what clears them. `lab/life/bugs/check` plants a payout that is paid twice and a list that is not kept, and the first seed catches both.

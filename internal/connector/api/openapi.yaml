@@ -6,6 +6,7 @@ info:
   description: |
     A connector's admin endpoint serves this. Amounts are integers in the smallest unit of the ledger concerned.
     Of the errors, only `unavailable` is worth repeating, and after it a call that moves money may have done so: repeat it with the same key.
+    After `too_old` the ledger cannot say whether the key has moved money: look in the trades before you use a new one.
 servers: [{url: .., description: The node that serves this document.}]
 security: [{token: []}]
 paths:
@@ -166,7 +167,7 @@ components:
         rate: {type: [array, "null"], items: {type: integer}, description: "To pay x on to, the connector asks ceil(x * rate[0] / rate[1]) + fee on from."}
         price: {type: string, description: "The same in whole units, such as 0.88 KES per JPY. A feed gives this or rate."}
         fee: {type: integer, description: "The pair's own if absent."}
-        largest: {type: integer, description: "The most that one payment may be on to."}
+        largest: {type: integer, minimum: 1, description: "The most that one payment may be on to."}
         expires: {type: string, format: date-time, description: "In an answer, if the price was fed."}
     Feed:
       type: object
@@ -202,9 +203,9 @@ components:
         from: {type: string, description: "A ledger on which it has a treasury account."}
         to: {type: string, description: "Any address. One with the connector's own name stands for its treasury account there."}
         amount: {type: integer, description: "Exactly what the receiver gets."}
-        max_cost: {type: integer, description: "The most that the connector pays for that. If absent, a hundredth more than its quote."}
+        max_cost: {type: integer, description: "The most that the connector pays for that. Zero is refused. If absent, a hundredth more than its quote, and at most a tenth more than the amount is worth at its own price. With no such price it is required."}
         send: {type: integer, description: "In place of those two, exactly what the connector pays."}
-        min_amount: {type: integer, description: "The least that the receiver may get for that. If absent, a hundredth less than its quote."}
+        min_amount: {type: integer, description: "The least that the receiver may get for that. Zero is refused. If absent, a hundredth less than its quote."}
         mode: {enum: [atomic, universal, auto]}
         reference: {type: string, description: "The payment's memo."}
     List:
