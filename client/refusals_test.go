@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"example.com/relay/client"
@@ -33,7 +34,19 @@ func TestOnlyTheWalletsOwnRefusalSaysThatNothingWasDone(t *testing.T) {
 }
 
 func TestARefusalAtTheOtherNodeSaysNothingOfATryThatWasUnavailable(t *testing.T) {
-	_, err := pair(t, refusing(503, "unavailable"), refusing(422, "frozen")).Pay(t.Context(), client.Order{})
+	var tried atomic.Bool
+	first := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		tried.Store(true)
+		refusing(503, "unavailable")(w, r)
+	}))
+	defer first.Close()
+	second := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/readyz" || !tried.Load() {
+			refusing(422, "frozen")(w, r)
+		}
+	}))
+	defer second.Close()
+	_, err := client.New(first.URL+","+second.URL, "").Pay(t.Context(), client.Order{})
 	if err == nil || client.ClassOf(err) != client.Unknown {
 		t.Errorf("an order that may have been taken got %v", err)
 	}
