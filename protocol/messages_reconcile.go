@@ -266,11 +266,11 @@ type Break struct {
 	Kind    BreakKind `json:"kind"`
 	Payment PaymentID `json:"payment"`
 	Escrow  EscrowID  `json:"escrow"`
-	Payer   string    `json:"payer,omitempty"` // Who owes the amount, if that is known.
-	Payee   string    `json:"payee,omitempty"` // Who is owed it.
-	Amount  Amount    `json:"amount"`          // If it is Untraced, in the asset of the Other ledger.
-	Other   string    `json:"other_ledger,omitempty"`
-	Payout  EscrowID  `json:"payout,omitzero"` // If it is Unpaid: what the payee paid on the Other ledger.
+	Payer   string    `json:"payer,omitempty"`        // Who owes the amount, if that is known.
+	Payee   string    `json:"payee,omitempty"`        // Who is owed it.
+	Amount  Amount    `json:"amount"`                 // If it is Untraced, in the asset of the Other ledger.
+	Other   string    `json:"other_ledger,omitempty"` // If it is Blocked: where a second member, which has reported the same hop, has its evidence.
+	Payout  EscrowID  `json:"payout,omitzero"`        // If it is Unpaid: what the payee paid on the Other ledger.
 	// The ledger fills in the rest.
 	By       string  `json:"reported_by"`
 	Cause    Refusal `json:"cause,omitempty"`         // What blocks it.

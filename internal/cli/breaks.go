@@ -175,6 +175,10 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 		return "this first hop is lost and its later ones are in doubt, so its key is held"
 	case x.Kind == protocol.InDoubt:
 		return "its hop on " + x.Other + " was refunded, and this one may have been paid in the lost time"
+	case x.Cause == protocol.AccountFrozen && x.Other == "":
+		return "it met your freeze of its payer, and no other member has reported it"
+	case x.Cause == protocol.AccountFrozen:
+		return "it met your freeze of its payer, and another member reports it from " + x.Other
 	case x.Kind == protocol.Untraced:
 		return "its hop on " + x.Other + " has no evidence, and the other half is missing"
 	}
@@ -185,6 +189,7 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 		protocol.Revoked:           "it was ordered under a key of the wallet's that is now revoked",
 		protocol.Busy:              "its payment is still under way, and its money cannot be held again",
 		protocol.Expired:           "its proof may have been made late, so it may have been refunded",
+		protocol.NotAuthorized:     "it came after reconciling had ended, and no other member has reported it",
 		protocol.KeyReused:         "its key has paid again since",
 		protocol.AttemptOutOfOrder: "another attempt under its key is still held",
 	}[x.Cause], string(x.Cause))
@@ -312,7 +317,7 @@ Closing it in any other way refunds its escrow, if that is still held.`,
 		return o.answer(map[string]any{"ledger": o.ledger.ID, "closed": closed, "unchecked": unchecked}, func() {
 			o.say("Closed %s.", count(len(closed), "break", "breaks"))
 			if len(unchecked) > 0 {
-				o.say("Passed over %s that other firms have reported. Check each with the other ledger's operator, and then name it.", count(len(unchecked), "break", "breaks"))
+				o.say("Passed over %s that your wallet's word does not settle. Check each with the other ledger's operator, and then name it.", count(len(unchecked), "break", "breaks"))
 			}
 		})
 	})
@@ -369,6 +374,9 @@ func (o *operator) whyUnsettled(b *protocol.Breaks, x *protocol.Break, r protoco
 	case protocol.NotAuthorized:
 		return fmt.Sprintf("the operator has no suspense account: relay open %s --owner %s", suspense, o.ledger.Operator)
 	case protocol.InsufficientFunds:
+		if restore.Distrusted(x) {
+			return "its payer lacks the money, and the suspense account gives none for this break: " + o.explainBreak(x)
+		}
 		return fmt.Sprintf("it needs up to %s, which %s lacks", o.amountOf(x), suspense)
 	case protocol.UnknownAccount:
 		return "an account must be opened again"

@@ -19,7 +19,8 @@ func (b *Book) block(c *Command, m *protocol.Reinstate, cause protocol.Refusal) 
 		Kind: protocol.Blocked, Payment: m.Terms.ID(), Escrow: m.On(b.ledger), Payer: m.Payer, Payee: m.Payee, Amount: m.Amount, By: m.By, Cause: cause,
 	}}
 	item.Waiting.Charter = nil
-	switch listed := b.claimed(item.ID()); {
+	listed := b.claimed(item.ID())
+	switch {
 	case listed == nil && !b.breaks.HasRoomFor(item.By):
 		return protocol.OverLimit
 	case listed == nil:
@@ -28,6 +29,7 @@ func (b *Book) block(c *Command, m *protocol.Reinstate, cause protocol.Refusal) 
 	default: // Its payee has listed it, and may have had the money from the suspense account.
 		item.Advanced, item.Repays = listed.Advanced, listed.Repays
 	}
+	b.distrust(&item, listed)
 	b.breaks.Put(item)
 	return cause
 }
@@ -75,6 +77,7 @@ func (b *Book) listBreak(c *Command, m *protocol.Break) protocol.Refusal {
 		}
 		return protocol.OK
 	case b.claimed(m.ID()) != nil && !b.claimed(m.ID()).Unproven():
+		b.witness(b.claimed(m.ID()), m)
 		return protocol.OK
 	case m.Kind == protocol.Unpaid && ours && e.State == protocol.Executed:
 		return protocol.AlreadyExecuted
@@ -114,6 +117,7 @@ func (b *Book) listUndelivered(m *protocol.Break) protocol.Refusal {
 	case e != nil && e.State == protocol.Executed && e.Payee == m.Payee && e.Amount >= m.Amount && e.Terms.ID() == m.Payment:
 		return protocol.AlreadyExecuted
 	case b.claimed(m.ID()) != nil:
+		b.witness(b.claimed(m.ID()), m)
 		return protocol.OK
 	case !b.breaks.HasRoomFor(m.By):
 		return protocol.OverLimit
@@ -141,6 +145,8 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 		return protocol.OK
 	case listed.Unproven():
 		return protocol.Unsupported // Its cause is Busy, on which a client would ask again for ever.
+	case restore.Distrusted(&listed.Break) && !m.Dismiss:
+		return b.chargePayer(listed)
 	}
 	item := *listed
 	item.Closed, item.Waiting = true, nil
@@ -184,7 +190,7 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	if funded {
 		whole := *listed.Waiting
 		whole.Short, whole.Unvouched, whole.Unconfirmed = 0, false, false
-		if refusal := b.executeAgain(listed.Owner, &whole); refusal != protocol.OK {
+		if refusal := b.executeAgain(listed.Owner, &whole, false); refusal != protocol.OK {
 			// Its slot has been filled since it was last tried, in this same entry.
 			b.move(to, protocol.Suspense, amount, standsFor)
 			b.breaks.Put(*listed)
@@ -236,11 +242,11 @@ func (b *Book) retry(item *restore.Item) {
 		}
 		return
 	}
-	if item.Cause == protocol.InsufficientFunds && b.Balance(item.Payer).Available < item.Waiting.Total() ||
+	if b.retryDistrusted(item) || item.Cause == protocol.InsufficientFunds && b.Balance(item.Payer).Available < item.Waiting.Total() ||
 		item.Cause == protocol.PriceTooLow || item.Cause == protocol.KeyReused || needsWord(item.Cause) {
 		return // Only the operator can mend the others, and a busy account would have them tried in every entry.
 	}
-	switch refusal := b.executeAgain(item.Owner, item.Waiting); {
+	switch refusal := b.executeAgain(item.Owner, item.Waiting, false); {
 	case refusal == item.Cause, refusal == protocol.OK:
 	case blocks(refusal):
 		next := *item

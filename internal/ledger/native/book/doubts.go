@@ -118,7 +118,7 @@ func (b *Book) proveLost(item *restore.Item, signature protocol.Signature) proto
 	if m.Proof, m.Unconfirmed = (&protocol.Execution{Acceptance: protocol.Proof{Signature: signature}}), false; !m.Terms.Accepted(&m.Proof.Acceptance) {
 		return protocol.BadSignature
 	}
-	refusal := b.executeAgain(item.Owner, &m)
+	refusal := b.executeAgain(item.Owner, &m, false)
 	if blocks(refusal) {
 		return b.block(&Command{Caller: item.Owner}, &m, refusal)
 	}

@@ -39,6 +39,9 @@ func (b *Book) administerAsOperator(c *Command, m *protocol.Administer) Result {
 	case m.Act == protocol.Freeze && !frozen:
 		b.setFreeze(m.Account, was)
 		b.setStanding(m.Account, protocol.Frozen)
+		if b.needsWitnesses() {
+			b.breaks.StirAll() // A pool's are under its customers' names.
+		}
 	case m.Act == protocol.Unfreeze && frozen:
 		delete(b.freezes, m.Account)
 		b.unsaved.provider = append(b.unsaved.provider, store.Pair{Key: append([]byte{freezeKey}, m.Account...)})

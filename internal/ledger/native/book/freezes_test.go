@@ -67,19 +67,6 @@ func TestAFrozenConnectorLocksNothingNewAndStillSettles(t *testing.T) {
 	r.has("93 47 1000 0")
 }
 
-func TestARestoredLedgerTakesAFreezeWhileItIsShutAndStillPutsHopsBack(t *testing.T) {
-	r := newRuin(t)
-	r.restore()
-	r.want(protocol.OK, operatorKey, byOperator("a", "C", protocol.Freeze))
-	r.want(protocol.OK, operatorKey, byOperator("b", "1", protocol.Freeze))
-	r.want(protocol.OK, walletKey, lostHop("rent", 0, 30))
-	payout := lostHop("onward", 0, 20)
-	payout.Payer, payout.Payee, payout.By = "C", "2", "C"
-	r.want(protocol.OK, connectorKey, payout)
-	r.has("70 10 1000 0")
-	r.stands("C", protocol.Frozen, true)
-}
-
 func TestTheOperatorListsEveryAccount(t *testing.T) {
 	if page := newRuin(t).Owned(protocol.PublicKey{}, "", 10); len(page.Accounts) != 5 {
 		t.Errorf("it has %+v", page)

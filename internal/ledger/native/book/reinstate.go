@@ -59,6 +59,9 @@ func (b *Book) HoldsBack(command wire.Value) protocol.Refusal {
 // reconcile carries out the commands of reconciling.
 func (b *Book) reconcile(c *Command) protocol.Refusal {
 	b.unsaved.window = b.window.Restored()
+	if b.needsWitnesses() {
+		b.window.NoteEnd()
+	}
 	switch m := c.Body.(type) {
 	case *protocol.Reinstate:
 		return b.reinstate(c, m)
@@ -111,6 +114,8 @@ func (b *Book) reinstate(c *Command, m *protocol.Reinstate) protocol.Refusal {
 		return protocol.Expired
 	case payer != nil && payer.Owner != c.Caller, m.Rider != nil && !b.forCustomers(c.Caller):
 		return protocol.NotAuthorized
+	case payer == nil && b.needsWitnesses() && !b.forCustomers(c.Caller) && m.Payer != m.By:
+		return protocol.NotAuthorized // A connector's account has its name. Under another, it would get round its freeze.
 	case b.MayHaveForgotten(m) && !(c.Verified && b.strict()):
 		return protocol.TooOld // It may have executed.
 	case m.Charter != nil && b.adopt(m.Charter) != protocol.OK, m.Terms.Mode == protocol.Atomic && b.charters[m.Terms.Committee] == nil:
@@ -125,7 +130,7 @@ func (b *Book) reinstate(c *Command, m *protocol.Reinstate) protocol.Refusal {
 		m = new(*m)
 		m.Unvouched = true
 	}
-	refusal := b.executeAgain(c.Caller, m)
+	refusal := b.executeAgain(c.Caller, m, false)
 	if (late || !m.Unvouched) && refusal == protocol.Revoked { // Its stub is sound, and its proof may have been made late.
 		return b.block(c, m, protocol.Expired)
 	}
@@ -159,6 +164,7 @@ func (b *Book) comesLate(c *Command, m *protocol.Reinstate) bool {
 func blocks(r protocol.Refusal) bool {
 	return slices.Contains([]protocol.Refusal{
 		protocol.InsufficientFunds, protocol.PriceTooLow, protocol.UnknownAccount, protocol.KeyReused, protocol.AttemptOutOfOrder, protocol.Revoked,
+		protocol.AccountFrozen,
 	}, r)
 }
 
@@ -191,6 +197,8 @@ func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protoc
 		return protocol.UnknownAccount
 	case m.Unvouched, m.Unconfirmed:
 		return protocol.Revoked
+	case b.stopped(m.Payer):
+		return protocol.AccountFrozen
 	case b.Balance(m.Payer).Available < m.Total():
 		return protocol.InsufficientFunds
 	case !b.escrows.fits(string(owner[:]), Size(&m.Prepare), m.Payer), m.Terms.Mode == protocol.Atomic && b.hopsOf(owner, payment) >= protocol.MaxHops:
@@ -213,7 +221,7 @@ func (b *Book) hold(e protocol.Escrow) {
 }
 
 // executeAgain pays a hop of a payment that is proven to have been made.
-func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) protocol.Refusal {
+func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate, despiteFreeze bool) protocol.Refusal {
 	id := m.On(b.ledger)
 	b.expire(id)
 	e, payer := b.Escrow(id, false), b.Holders(m.Payer)
@@ -253,6 +261,8 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate) pro
 		return protocol.PriceTooLow
 	case m.Unvouched, m.Unconfirmed:
 		return protocol.Revoked
+	case b.stopped(m.Payer) && !despiteFreeze:
+		return protocol.AccountFrozen
 	}
 	b.closeEarlierAttempts(m.Slot) // That may free the money.
 	if b.Balance(m.Payer).Available < m.Total() {

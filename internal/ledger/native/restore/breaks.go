@@ -34,6 +34,11 @@ func (i *Item) Unproven() bool { return i.Waiting != nil && i.Waiting.Proof == n
 // HoldsKey reports whether it is a lost first hop whose later ones are in doubt.
 func (i *Item) HoldsKey() bool { return i.Waiting != nil && i.Kind == protocol.InDoubt }
 
+// Witnessed reports whether anybody but the member that pays its hop has vouched for that, by a report from the Other ledger or by an advance.
+func (i *Item) Witnessed(member string) bool {
+	return i.Other != "" && (i.Kind == protocol.Blocked || i.By != member || i.Advanced > 0)
+}
+
 // A List has a ledger's breaks. One that mends itself is removed. One that the operator
 // has closed stays, so that a connector which has lost its memory cannot have it paid again.
 type List struct {
@@ -181,7 +186,12 @@ func (l *List) HidesKeys(vacated func(*protocol.Break) bool) bool {
 // Vouched reports whether a break rests on the word of the ledger's own wallet. Any other member
 // can make one up with a receiver's help, and can even point to a true payout, so the operator must check each of those.
 func Vouched(b *protocol.Break, wallet string) bool {
-	return b.Kind == protocol.Blocked && b.By == wallet
+	return b.Kind == protocol.Blocked && b.By == wallet && !Distrusted(b)
+}
+
+// Distrusted reports whether a Blocked break met the operator's freeze, or came after reconciling had ended. Only its payer's money can mend it.
+func Distrusted(b *protocol.Break) bool {
+	return b.Cause == protocol.AccountFrozen || b.Cause == protocol.NotAuthorized
 }
 
 // DropUnproven removes the Unproven breaks, but for those that wait for the operator.

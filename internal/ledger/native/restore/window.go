@@ -229,6 +229,19 @@ func (w *Window) RecallAll() {
 	w.Finished = false
 }
 
+// ended is the name under which NoteEnd keeps its mark among the Connectors. No member can have it.
+const ended = "(ended)"
+
+// NoteEnd remembers that all have finished, if they have. Any payer can have a connector recalled, and so undo Finished.
+func (w *Window) NoteEnd() {
+	if w.Finished {
+		w.change(ended).Excused = true
+	}
+}
+
+// Ended reports whether all have been Finished at some time in this era.
+func (w *Window) Ended() bool { return w.Finished || w.progress(ended).Excused }
+
 // Conclusion is what a leader should log, given the connectors in its directory, or nil.
 func (w *Window) Conclusion(connectors []string) *protocol.Conclude {
 	if !w.Restored() || w.Finished || slices.ContainsFunc(connectors, w.Awaits) {
