@@ -139,6 +139,19 @@ func (r *Register) NamesOf(role protocol.Role) (names []string) {
 	return names
 }
 
+// Expulsions has the keeper's word on each firm of a role that it has expelled. The register may be nil.
+func (r *Register) Expulsions(role protocol.Role) (all []protocol.Admission) {
+	if r == nil {
+		return nil
+	}
+	for _, a := range r.expulsions {
+		if r.summary(a.Name).role == role {
+			all = append(all, a)
+		}
+	}
+	return all
+}
+
 // HasRevocations reports whether any firm has revoked a key.
 func (r *Register) HasRevocations() bool {
 	for range r.summaries(func(s summary) bool { return s.mark != 0 }) {
