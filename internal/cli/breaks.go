@@ -136,6 +136,9 @@ func (o *operator) sayProgress(b *protocol.Breaks) {
 	case len(members) > 0:
 		o.say("It takes no new payments until these members report, or you waive them: %s.", strings.Join(members, ", "))
 		o.say("A connector cannot report while any other ledger is down, and its log names that one. To go on without them, run: relay ledger waive %s %s", o.ledger.ID, strings.Join(members, " "))
+		if expelled := slices.DeleteFunc(members, func(name string) bool { return o.config.Network.Member(name) != nil }); len(expelled) > 0 {
+			o.say("These have been expelled, and cannot report what they carried in the lost time: %s.", strings.Join(expelled, ", "))
+		}
 	case len(b.Awaited) > 0:
 		o.say("It takes no new payments, since it cannot tell the keys of some that it has lost, and a repeat of one would pay again.")
 		o.say("Find the unpaid and untraced breaks in your own records, and stop their repeats. Then run: relay ledger waive %s --unknown-keys", o.ledger.ID)

@@ -66,7 +66,7 @@ func (r *Replica) awaitsOperator() bool {
 func (l *leader) dismissesEarly(command wire.Value) bool {
 	m, settles := command.(*protocol.Settle)
 	return settles && l.book.EndsDoubt(m.Break) &&
-		(slices.ContainsFunc(l.connectors(), l.book.Window().MayProve) || l.walletSearches() && l.book.Window().MayProve(l.ledger.Wallet))
+		(slices.ContainsFunc(l.reporters(), l.book.Window().MayProve) || l.walletSearches() && l.book.Window().MayProve(l.ledger.Wallet))
 }
 
 // walletSearches reports whether our own wallet has yet to say that it has sought the signatures of its customers' hops in doubt.
@@ -83,11 +83,14 @@ func (r *Replica) walletSearches() bool {
 }
 
 func (l *leader) tickReconciling() {
+	if l.ticks%askConnectorsEvery == 0 {
+		l.logExpulsions()
+	}
 	w := l.book.Window()
 	if !w.Restored() || w.Finished && l.ticks%askConnectorsEvery != 0 {
 		return
 	}
-	connectors := l.connectors()
+	connectors := l.reporters()
 	if m := w.Conclusion(connectors); m != nil && l.ticks >= l.concludeAt && !l.awaitsInformants() {
 		l.concludeAt = l.ticks + askConnectorsEvery // The last may still be on its way, and another does no harm.
 		if !l.awaitsOperator() {
@@ -99,7 +102,7 @@ func (l *leader) tickReconciling() {
 		slog.Warn(`the ledger takes no new payments until these have reported or are waived: see "relay ledger breaks"`, "awaited", l.progress().Awaited)
 	}
 	heard := !slices.ContainsFunc(connectors, w.Unheard) && !l.awaitsInformants()
-	for _, name := range connectors {
+	for _, name := range l.connectors() {
 		if m := w.Ask(name); m != nil && l.ticks%askConnectorsEvery == 0 {
 			m.Heard = heard
 			l.out.Send(name, m)
@@ -232,8 +235,8 @@ func (r *Replica) progress() *protocol.Breaks {
 	if r.awaitsOperator() {
 		answer.Awaited = append(answer.Awaited, restore.UnknownKeys)
 	}
-	heard := !slices.ContainsFunc(r.connectors(), w.Unheard) && !r.awaitsInformants()
-	for _, name := range r.connectors() {
+	heard := !slices.ContainsFunc(r.reporters(), w.Unheard) && !r.awaitsInformants()
+	for _, name := range r.reporters() {
 		if w.Unheard(name) || heard && w.Awaits(name) { // The operator must not waive one that only waits for another.
 			answer.Awaited = append(answer.Awaited, name)
 		} else if w.Ask(name) != nil {

@@ -40,6 +40,8 @@ type Replica struct {
 	key       protocol.PrivateKey
 	held      []protocol.PrivateKey // All that are in its key file, the oldest first.
 	seed      protocol.Hash
+	// expulsions are those of the directory, as of the last time that they were needed.
+	expulsions expulsions
 	// diskSerial is that of the ledger's entry, as of the last roster that its disk had when it started.
 	diskSerial uint64
 

@@ -10,8 +10,8 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// A connector that was waived may have the only trace of a lost payment, under any key. So until it reports, or leaves the
-// directory, a customer's key is in doubt unless its own time shows that it is later than the restore.
+// A connector that was waived may have the only trace of a lost payment, under any key. So until it reports,
+// a customer's key is in doubt unless its own time shows that it is later than the restore.
 
 // maxKeyLead is how far ahead a key may be dated, if a connector is to be paid under it. Without a limit, no key's time would show that it is new.
 // A shorter one refuses more clients for their clocks, and a longer one keeps all orders out for longer after a restore with a waiver.
@@ -32,7 +32,7 @@ func (r *Replica) doubtsKey(keyTime protocol.Instant) bool {
 	if !w.Restored() || w.Finished || keyTime > w.Began.Add(maxKeyLead+settled.KeyLead) && !r.book.History().LostEarlier() {
 		return false
 	}
-	return slices.ContainsFunc(r.connectors(), w.MayHideKeys)
+	return slices.ContainsFunc(r.reporters(), w.MayHideKeys)
 }
 
 // lostUnmarked reports whether a restore may have lost payments that a bank's core has posted, and cannot recognise.

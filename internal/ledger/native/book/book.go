@@ -52,6 +52,7 @@ type Book struct {
 	names           *names.Table
 	pools           []protocol.Pool
 	freezes         freezes
+	expulsions      map[string]expulsion
 	pages           map[int]*[perPage]funds // The customers'.
 	unused          funds                   // Those of a customer who has none in a page. They never change.
 	charters        map[protocol.CommitteeID]*protocol.Charter
@@ -81,7 +82,7 @@ func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, 
 		ledger: ledger, genesis: genesis, customers: (&Holders{Owner: genesis.CustomerOwner}).named(), store: s,
 		pages:    map[int]*[perPage]funds{},
 		charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(), due: due{}, bars: bars{},
-		settledLately: settledLately{}, Rows: rows.New(s), breaks: restore.NewList(),
+		settledLately: settledLately{}, Rows: rows.New(s), breaks: restore.NewList(), expulsions: map[string]expulsion{},
 	}
 	s.SetLedger(ledger)
 	if err := b.openAccounts(); err != nil {

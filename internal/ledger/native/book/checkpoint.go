@@ -25,6 +25,7 @@ const (
 	basisKey     = 'r' // The basis, from roster.StrictBook on.
 	standingKey  = 's' // Name: a byte of protocol.Standing, unless that has never changed.
 	totalsKey    = 't' // The totals. With walletRow after it: a savedWallet.
+	expulsionKey = 'v' // The name of a connector: its latest expulsion.
 	windowKey    = 'w' // The reconcile.Window, if the ledger has been restored.
 	breakKey     = 'x' // The ID of a break: its reconcile.Item.
 
@@ -164,6 +165,8 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		return true
 	case freezeKey:
 		return b.loadFreeze(string(name), value)
+	case expulsionKey:
+		return b.loadExpulsion(string(name), value)
 	case barKey:
 		if len(name) != len(protocol.PaymentID{}) || len(value) != 8 {
 			return false

@@ -96,6 +96,9 @@ func (b *Book) Apply(c *Command) Result {
 	case *Recovered:
 		b.recoverKeys(c, m)
 		return Result{}
+	case *Expelled:
+		b.noteExpulsion(c, m)
+		return Result{}
 	case *era.Backup:
 		b.describeBackup(c, m)
 		return Result{}

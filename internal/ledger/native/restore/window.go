@@ -130,6 +130,9 @@ func (w *Window) change(connector string) *Progress {
 	return &w.Connectors[i]
 }
 
+// Excused reports whether a member has reported in full, or is waived.
+func (w *Window) Excused(name string) bool { return w.progress(name).Excused }
+
 // Awaits reports whether a connector keeps the ledger shut.
 func (w *Window) Awaits(connector string) bool { return w.Shut() && !w.progress(connector).Excused }
 
