@@ -101,6 +101,12 @@ byte restores;
 #else
 #define mustDoubt(l, c) (!atomicMode && l == c && c == N - 1 && st[c-1] == BACK && inDoubt(c) && !frozen[c] && !doubted)
 #endif
+/* A refunded hop has the origin end its lost order as refunded. */
+#ifdef REFUND_IN_DOUBT
+#define mayEnd(l, c) (l == 0 && st[0] == NONE && st[c] == BACK)
+#else
+#define mayEnd(l, c) (l == 0 && st[0] == NONE && st[c] == BACK && !inDoubt(c))
+#endif
 #define idle(l, c) !(mustDoubt(l, c) || mustTakeBack(l, c) || mustPay(l, c) || mustTell(l, c) || mustThaw(l, c) || mustCharge(l, c) || mustHold(l, c) || mustClaim(l, c))
 #ifdef LOOK_ONCE
 #define inFlight(c) false
@@ -171,7 +177,9 @@ end:
   :: d_step { !atomicMode && live(i) && (i == N - 1 || !liveAfter(i) && (st[i+1] != PAID || late[i] || CHEAT == i + 1)) ->
        close(i); for (k : i .. N - 1) { expired[k] = true }; k = 0 }
   /* The gate opens when every connector has reported. The operator waives a cheat that never does. */
-#ifdef OWN_CONNECTORS_ONLY
+#ifdef EXPULSION_OPENS /* Connector 1 has left the directory. */
+#define awaited(c) (c < N && c != CHEAT && c != 1 && unreported[at(i, c % N)])
+#elif defined OWN_CONNECTORS_ONLY
 #define awaited(c) (c < N && c != CHEAT && unreported[at(i, c % N)] && (c == i || c == i + 1))
 #else
 #define awaited(c) (c < N && c != CHEAT && unreported[at(i, c % N)])
@@ -220,6 +228,7 @@ end:
   :: d_step { auditing[at(l, c)] && mustCharge(l, c) -> pay(0); recall(0) }
   :: d_step { auditing[at(l, c)] && mustHold(l, c) -> hold(0); recall(0) }
   :: d_step { auditing[at(l, c)] && c != CHEAT && mustClaim(l, c) -> if :: l == c -> listedOut[c] = true :: else -> listed[c] = true; claimHeld(); recallAll(l) fi }
+  :: d_step { auditing[at(l, c)] && mayEnd(l, c) && confirmed -> assert(false) } /* A paid order never turns into a refunded one. */
   :: d_step { auditing[at(l, c)] && mustDoubt(l, c) -> doubted = true }
   :: d_step { auditing[at(l, c)] && mustTakeBack(l, c) -> listed[c] = false }
   :: d_step { unreported[at(l, c)] && (idle(l, c) || c == CHEAT) -> unreported[at(l, c)] = false }

@@ -15,6 +15,7 @@ import (
 //
 //   - Any hop that stands sends its stub to the origin, if the origin's ledger is the restored one.
 //   - So does one that was refunded, and the origin then lets no repeat of its order be paid.
+//   - One that is in doubt, whether frozen or refunded, shows neither. The origin holds its key, and seeks the signature.
 //   - An incoming hop that stands has us reinstate the outgoing one.
 //   - An outgoing hop that has executed, and that nothing pays us for, is a break.
 //   - A universal incoming hop that can go no further is handed back, once its origin has disclaimed it.
@@ -91,7 +92,7 @@ func (a *audit) spans(e *protocol.Evidence) bool {
 
 func (a *audit) check(h *hop, e *protocol.Evidence, page *protocol.Hops, done func()) {
 	if !a.madeUp(h) {
-		a.tellFrozen(h, e)
+		a.tellDoubt(h, e)
 	}
 	switch {
 	case !e.Terms.Valid() || e.State != protocol.Prepared && e.State != protocol.Executed:
@@ -144,10 +145,10 @@ func (a *audit) tellOrigin(h *hop, e *protocol.Evidence, origin string, stub []b
 	}
 }
 
-// tellRefund has an order ended again, if the restored ledger may have lost all of it.
+// tellRefund has an order ended again, if the restored ledger may have lost all of it. A refund that is in doubt ends nothing.
 func (a *audit) tellRefund(h *hop, e *protocol.Evidence, done func()) {
 	mayBeLost := h.ledger != a.ledger && a.predates(e) && a.ask.Since <= e.PreparedAt
-	if e.State != protocol.Refunded || !mayBeLost || e.Route.Origin != a.wallet() || len(e.Route.Stub) == 0 || h.toldRefund {
+	if e.State != protocol.Refunded || e.InDoubt || !mayBeLost || e.Route.Origin != a.wallet() || len(e.Route.Stub) == 0 || h.toldRefund {
 		done()
 		return
 	}

@@ -13,10 +13,15 @@ func (r *Reconciler) PaidOut(out *protocol.Escrow, payment protocol.PaymentID) {
 	}
 }
 
-// tellFrozen speaks once for a frozen hop, if its origin is on the restored ledger. If that ledger has lost the first hop,
+// undecided reports whether a hop from before the restore may have executed, whatever its ledger now shows. An operator's refund of a frozen one decides nothing.
+func (a *audit) undecided(e *protocol.Evidence) bool {
+	return e.InDoubt && (e.State == protocol.Prepared || e.State == protocol.Refunded && a.predates(e))
+}
+
+// tellDoubt speaks once for such a hop, if its origin is on the restored ledger. If that ledger has lost the first hop,
 // the stub must have the key held before it opens. We then look for the signature, and a slow disk delays only our finishing.
-func (a *audit) tellFrozen(h *hop, e *protocol.Evidence) {
-	if e.State != protocol.Prepared || !e.InDoubt || e.Route.Origin != a.wallet() || len(e.Route.Stub) == 0 || len(a.sought) >= maxWatched {
+func (a *audit) tellDoubt(h *hop, e *protocol.Evidence) {
+	if !a.undecided(e) || e.Route.Origin != a.wallet() || len(e.Route.Stub) == 0 || len(a.sought) >= maxWatched {
 		return
 	}
 	payment := e.Terms.ID()
