@@ -118,7 +118,8 @@ func (v View) judge(r Row) Row {
 		return r
 	}
 	k, _ := kindOf(r.Key)
-	robbed := v.Robbed() && k.theft != harmless && (k.vouchedAs == "" || v.AwaitsWord(k.vouchedAs))
+	genuine := r.sinceTheft && k.theft == suspended // A rebuilt row costs nobody a confirmation, and its keeper expects to write it again.
+	robbed := v.Robbed() && !genuine && k.theft != harmless && (k.vouchedAs == "" || v.AwaitsWord(k.vouchedAs))
 	restored := k.restore != harmless && (v.restored || !v.Robbed()) // With neither, its own writer has put it in doubt.
 	if robbed || restored {
 		r.Withheld, r.stated, r.Value = true, r.Value, nil

@@ -75,6 +75,8 @@ type sealer struct {
 	box
 	era     protocol.EraID
 	ledgers protocol.EraID // What it would be but for thefts.
+	// sinceTheft has what era would be in each of the ledger's. No thief can guess those.
+	sinceTheft []protocol.EraID
 }
 
 func (s *sealer) name(key string) []byte {
@@ -98,6 +100,7 @@ func (s *sealer) unseal(r protocol.Row) (*item, error) {
 		return nil, err
 	}
 	c.OnlyRobbed = !c.Doubted && c.Era != s.era && c.Era == s.ledgers
+	c.sinceTheft = !c.Doubted && slices.Contains(s.sinceTheft, c.Era)
 	c.Doubted = c.Doubted || c.Era != s.era
 	return &item{c.Row, r.Size()}, nil
 }

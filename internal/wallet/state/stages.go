@@ -48,7 +48,8 @@ type load struct {
 	session   uint64 // In which the ledger last confirmed it.
 	asking    bool   // Whether it does in the present one.
 	era       protocol.Era
-	items     []*item // Until they are all here.
+	eras      protocol.Lineage // Which ends with that.
+	items     []*item          // Until they are all here.
 	sealer    *sealer
 	ring      []byte // As the ledger has it.
 	keepsakes []byte // Likewise.
@@ -132,7 +133,7 @@ func (s *Store) lead(last *protocol.Tenure) {
 		}
 		s.enter(loading)
 		s.terms.held = term
-		s.load = &load{term: term, era: s.ledger.Eras().Current()}
+		s.load = &load{term: term, era: s.ledger.Eras().Current(), eras: slices.Clone(s.ledger.Eras())}
 		s.ledger.Fence(term, s.doubt)
 		s.resume()
 	})
@@ -197,7 +198,10 @@ func (l *load) openKeyring(settings Settings) error {
 		return fmt.Errorf("none of its keys opens its rows: put its earlier keys back, or give up all its settings, grants and bills with abandon_rows = '%s' under [wallet]", fingerprint(l.ring))
 	}
 	l.theft = cmp.Or(settings.Theft, ring.theft())
-	l.sealer = &sealer{newBox(secret), l.theft.era(l.era.ID), l.era.ID}
+	l.sealer = &sealer{box: newBox(secret), era: l.theft.era(l.era.ID), ledgers: l.era.ID}
+	for _, era := range l.eras {
+		l.sealer.sinceTheft = append(l.sealer.sinceTheft, l.theft.era(era.ID))
+	}
 	return nil
 }
 

@@ -35,6 +35,8 @@ type Row struct {
 	// Withheld says that the doubt matters for a row of its kind, and that Value is therefore nil. It is not stored.
 	Withheld bool
 	stated   []byte
+	// sinceTheft says that it was written after the latest theft was remedied, so that only a restore has put it in doubt.
+	sinceTheft bool
 }
 
 // Stated is the row's value even if that is withheld. It is for showing the row to whoever must confirm it, and for rebuilding it.
@@ -217,7 +219,7 @@ func (t *Tx) Put(key string, value []byte) {
 
 // Set replaces a row. It fails the turn if the table of kinds lacks the row's.
 func (t *Tx) Set(r Row) {
-	r.Value, r.Withheld, r.stated = r.Stated(), false, nil
+	r.Value, r.Withheld, r.stated, r.sinceTheft = r.Stated(), false, nil, false
 	if _, listed := kindOf(r.Key); !listed {
 		t.err = fmt.Errorf("state: nothing says what a restore or a theft does to the row %.64q: add its prefix to the table of kinds", r.Key)
 		return
