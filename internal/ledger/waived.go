@@ -28,8 +28,8 @@ func (l *leader) notBefore(c *caller, command wire.Value) protocol.Instant {
 
 func (r *Replica) doubtsKey(keyTime protocol.Instant) bool {
 	w := r.book.Window()
-	// An earlier release may have taken a key of any time.
-	if !w.Restored() || w.Finished || keyTime > w.Began.Add(maxKeyLead+settled.KeyLead) && !r.book.History().LostEarlier() {
+	// An earlier release may have taken a key of any time. The window takes in each earlier one that was not finished.
+	if !w.Restored() || w.Finished || keyTime > w.Began.Add(maxKeyLead+settled.KeyLead) && !r.book.History().LostEarlier(w.Kept) {
 		return false
 	}
 	return slices.ContainsFunc(r.reporters(), w.MayHideKeys)
@@ -37,7 +37,7 @@ func (r *Replica) doubtsKey(keyTime protocol.Instant) bool {
 
 // lostUnmarked reports whether a restore may have lost payments that a bank's core has posted, and cannot recognise.
 // An earlier release left no mark of an order there, so its repeat would be credited again. Only the operator can take that risk.
-func (r *Replica) lostUnmarked() bool { return r.book.History().LostEarlier() && r.book.Pooled() }
+func (r *Replica) lostUnmarked() bool { return r.book.History().LostEarlier(0) && r.book.Pooled() }
 
 // doubtsOrder reports whether a wallet's command would begin or end an attempt under such a key. A repeat is still told what is in its slot.
 func (l *leader) doubtsOrder(c *caller, command wire.Value) bool {

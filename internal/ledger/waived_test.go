@@ -159,3 +159,35 @@ func TestABanksLedgerThatLosesWhatAnEarlierReleasePaidWaitsForItsOperator(t *tes
 		c.member("wallet").ok(order)
 	}
 }
+
+// finishAnEarlierRestore has every connector finish with a restore of an earlier release's backup.
+func (c *cluster) finishAnEarlierRestore() {
+	c.pay(1)
+	era := c.restoreEarlier(true)
+	for _, name := range c.leader().replica.connectors() {
+		c.member(name).ok(&protocol.Reconciled{Era: era, Finished: true})
+	}
+	c.pass(time.Second)
+}
+
+func TestAnEarlierReleasesBackupThatIsReconciledSpoilsNoLaterWaiver(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	c.finishAnEarlierRestore()
+	era := c.restoreEarlier(false)
+	for _, name := range c.leader().replica.connectors() {
+		c.member("operator").ok(&protocol.Waive{Era: era, Connector: name})
+	}
+	c.pass(time.Second)
+	c.member("wallet").want(protocol.Unavailable, escrow(protocol.Universal, protocol.SlotOf("1", "rent"), "2", c.now.Add(time.Minute)))
+	c.member("wallet").ok(escrow(protocol.Universal, protocol.SlotOf("1", uuidAt(c.now.Add(time.Hour))), "2", c.now.Add(time.Minute)))
+}
+
+func TestAPoolThatIsNewerThanAnEarlierReleasesLossShutsNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	c.finishAnEarlierRestore()
+	c.member("wallet").ok(escrow(protocol.Universal, slot("1", "with no pool"), "2", c.now.Add(time.Minute)))
+	c.member("wallet").ok(&protocol.Pool{Account: "pool", Prefix: "254"})
+	c.member("wallet").ok(escrow(protocol.Universal, slot("1", "with one"), "2", c.now.Add(time.Minute)))
+}

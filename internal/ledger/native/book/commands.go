@@ -294,6 +294,7 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 	h.origin = b.store.Origin(c.Number, 0)
 	b.addBetween(h, payer, payee)
 	b.announce(&h.Escrow, h, h.payer, h.payee)
+	b.outliveEarlier(c)
 	return Result{}
 }
 

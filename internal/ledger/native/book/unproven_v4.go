@@ -3,6 +3,7 @@ package book
 import (
 	"example.com/relay/internal/ledger/native/era"
 	"example.com/relay/internal/ledger/native/restore"
+	"example.com/relay/internal/ledger/replication/roster"
 	"example.com/relay/protocol"
 )
 
@@ -16,6 +17,14 @@ func (b *Book) Earlier() bool { return !b.byProof() }
 
 // Pooled reports whether any account is in a pool.
 func (b *Book) Pooled() bool { return len(b.pools) > 0 }
+
+// outliveEarlier follows a new escrow. A wallet has its pool founded before it pays, so one that pays with none has no core that could have
+// posted what an earlier release lost. Once every connector has finished too, nothing is left of that loss.
+func (b *Book) outliveEarlier(c *Command) {
+	if b.window.Finished && b.rules >= roster.KeptLog && !b.Pooled() && b.forCustomers(c.Caller) {
+		b.history.WaiveEarlier()
+	}
+}
 
 func (b *Book) describeBackup(c *Command, m *era.Backup) {
 	if c.Caller == (protocol.PublicKey{}) {

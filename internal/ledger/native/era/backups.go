@@ -1,6 +1,8 @@
 package era
 
 import (
+	"slices"
+
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -15,7 +17,7 @@ type Backup struct {
 	Era protocol.EraID
 	// Committed is the cursor up to which the backup was surely committed. The era's Kept is lower, if its window was widened.
 	Committed uint64
-	// Earlier says that it was from before roster.ByProof, so that an earlier release may have made what is lost. The operator's waiver clears it.
+	// Earlier says that it was from before roster.ByProof, so that an earlier release may have made what is lost. The operator's waiver clears it, as does proof that no bank's core is concerned.
 	Earlier bool
 }
 
@@ -37,10 +39,10 @@ func (h *History) Committed() map[protocol.EraID]uint64 {
 	return committed
 }
 
-// LostEarlier reports whether any era's Backup is still Earlier.
-func (h *History) LostEarlier() bool {
+// LostEarlier reports whether the Backup of any era that began after a time is still Earlier.
+func (h *History) LostEarlier(after protocol.Instant) bool {
 	for _, b := range h.backups {
-		if b.Earlier {
+		if b.Earlier && !slices.ContainsFunc(h.eras, func(e Beginning) bool { return e.ID == b.Era && e.Began < after }) {
 			return true
 		}
 	}
