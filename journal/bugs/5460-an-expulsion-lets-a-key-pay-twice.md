@@ -16,4 +16,4 @@
 
 **Cost.** One record for each expelled connector. A backup from before format 4.4 has none, so its restore waits for the operator's waiver if any connector has ever been expelled.
 
-**Why the checks missed it.** The simulator, `lab/life` and `lab/check` waive a connector that stays away, and none expels one while a ledger reconciles. The model had a fixed set of connectors, and now fails with `EXPULSION_OPENS`. The audit can see only the hops that are left.
+**Why the checks missed it.** The simulator waives a connector that stays away, and `lab/life` and `lab/check` wait for it. None expels one while a ledger reconciles. The model had a fixed set of connectors, and now fails with `EXPULSION_OPENS`. The audit can see only the hops that are left.

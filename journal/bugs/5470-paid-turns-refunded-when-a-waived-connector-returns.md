@@ -15,4 +15,4 @@ A review also named the wallet's discarding of a signature when its own first ho
 
 **Cost.** If such a payment was truly never made, the sender's operator must now dismiss it too, and its key is `unavailable` until then.
 
-**Why the checks missed it.** The simulator and `lab/life` end doubts only when every connector that will return has finished. `lab/check` waives nobody. The model had no step in which a refund ends an order. It now has, and fails with `REFUND_IN_DOUBT`.
+**Why the checks missed it.** `lab/life` and `lab/check` waive nobody. The simulator does, but its audit ends doubts at the close of a run, and no story had a connector return after that with only a refund to show. The model had no step in which a refund ends an order. It now has, and fails with `REFUND_IN_DOUBT`.

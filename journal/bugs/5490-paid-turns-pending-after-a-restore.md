@@ -12,4 +12,4 @@
 
 **What would fix it.** The wallet's view needs the value "unknown". A held first hop from before the restore would be `unavailable` to a read, and absent from streams, until it thaws or ends. An atomic one does not thaw, so a payment that is truly still under way would be unknown until its verdict. The guide to reconciling says that an order in doubt stays `pending`, and would change too. Nothing has been built.
 
-**Why the checks miss it.** The simulator, `lab/life` and `lab/check` compare final answers with each other, and allow `pending` while a ledger reconciles.
+**Why the checks miss it.** The guide says that an order in doubt stays `pending`, so they expect that, and `lab/check` excuses it until the ledger has opened.

@@ -12,4 +12,4 @@
 
 **What would fix it.** The refund needs a witness outside the ledger. The wallet could keep its universal refunds on its disk, as it keeps signatures, and send such a hop as unconfirmed, so that the operator decides. That fails if the wallet's disk is lost too. A whole fix syncs the refund with outside witnesses before it is told, as for [2412](2412-a-ledger-that-went-back-serves-on.md). Neither has been built.
 
-**Why the checks miss it.** The guide lists the case, so the simulator's audit and `lab/life` let a restore forget an order that ended unpaid in the lost window.
+**Why the checks miss it.** The guide lists the case, and says that a restore may forget an order that ended unpaid in the lost window. So no check holds such an order to its answer.
