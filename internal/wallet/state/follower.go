@@ -140,7 +140,7 @@ func (f *Follower) Ready(now protocol.Instant) {
 		if f.last != nil && f.last.era.ID != era.ID {
 			f.last, f.former = nil, []View{f.last.grants()}
 		}
-		f.copy, f.whole = &Copy{load: load{era: era}, table: newTable(), keys: map[[nameSize]byte]string{}}, false
+		f.copy, f.whole = &Copy{load: load{era: era, eras: slices.Clone(f.ledger.Eras())}, table: newTable(), keys: map[[nameSize]byte]string{}}, false
 		f.ask(&protocol.List{}, f.takeFirst)
 	default:
 		f.ask(&protocol.List{Since: f.copy.sequence}, f.takeChanges)

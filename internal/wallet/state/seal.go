@@ -100,7 +100,7 @@ func (s *sealer) unseal(r protocol.Row) (*item, error) {
 		return nil, err
 	}
 	c.OnlyRobbed = !c.Doubted && c.Era != s.era && c.Era == s.ledgers
-	c.sinceTheft = !c.Doubted && slices.Contains(s.sinceTheft, c.Era)
+	c.sinceTheft = !c.Doubted && c.Era != s.era && slices.Contains(s.sinceTheft, c.Era)
 	c.Doubted = c.Doubted || c.Era != s.era
 	return &item{c.Row, r.Size()}, nil
 }
