@@ -264,7 +264,7 @@ proctype World() {
   :: atomic { atomicMode && begun && restores == 0 -> select (i : 1 .. N - 1); if :: st[i] == NONE -> hold(i) :: else fi; i = 0 } /* A Lock. */
   :: d_step { atomicMode && live(N-1) && everyConsent && !aborted && !accepted -> accepted = true }
   :: d_step { !atomicMode && live(N-1) -> accepted = true; pay(N-1) }
-  :: d_step { !atomicMode && accepted && !expired[N-2] && maySendSignature -> claimHeld() }
+  :: d_step { !atomicMode && accepted && maySendSignature -> claimHeld() }
 #ifdef SIGNED_UNPROVEN
   :: d_step { !atomicMode && restores == 0 && live(N-1) -> accepted = true; claimHeld() }
 #endif

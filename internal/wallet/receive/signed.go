@@ -42,7 +42,8 @@ func (s *signature) Code(c *wire.Coder) {
 type signatures struct {
 	file    localcopy.Jotter
 	reading bool
-	unread  [][]byte // Its records that we have yet to recall.
+	unread  [][]byte        // Its records that we have yet to recall.
+	asked   map[string]bool // The origins that have asked for one that may be among those.
 	saving  signature
 	buf     []byte
 
@@ -87,7 +88,7 @@ func (s *signatures) save(signed signature) {
 func (r *Receiver) RecallSignatures(disk vfs.FS) {
 	s := &r.signatures
 	s.file.Open(disk, disk.PathJoin(r.config.Resolve(r.config.Data), "signatures-received"), signedSize)
-	s.reading = true
+	s.reading, s.asked = true, map[string]bool{}
 	s.file.Read(func([]byte) bool { return true }, func(records [][]byte) { s.reading, s.unread = false, records[max(len(records)-maxSigned, 0):] })
 }
 
@@ -128,7 +129,9 @@ func (r *Receiver) spareAgain(origin string, id protocol.PaymentID) {
 		signed := *s.kept.At(serial - s.oldest)
 		signed.until = r.now.Add(signedFor)
 		s.fresh = append(s.fresh, signed)
-	} else if !s.reading && s.unread == nil {
+	} else if s.reading || s.unread != nil {
+		s.asked[origin] = true
+	} else {
 		r.out.Send(origin, &protocol.Signed{Payments: []protocol.PaymentSignature{{Payment: id}}, Spare: true})
 	}
 }
@@ -167,6 +170,14 @@ func (r *Receiver) shareSignatures() {
 	if s.file.Ready(r.now, r.out); s.unread != nil {
 		s.recallSome()
 		r.out.WakeAt(r.now)
+	}
+	if len(s.asked) > 0 && !s.reading && s.unread == nil { // They may not ask again in time.
+		for i := range s.kept.Len() {
+			if signed := s.kept.At(i); s.asked[signed.origin] {
+				r.spareAgain(signed.origin, signed.Payment)
+			}
+		}
+		clear(s.asked)
 	}
 	due, spare := s.fresh, r.home.Live()
 	if !spare && s.unread == nil {

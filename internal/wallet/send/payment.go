@@ -60,6 +60,7 @@ type payment struct {
 	heldUpTo      string // Its name in shares.heldUp. Its slot may turn out to have another order.
 	needsApproval bool   // Its receiver's wallet has declined a prompt attempt.
 	serial        bool   // Its attempts lock hop by hop.
+	minded        bool   // Its held attempt is among those that are expiring.
 
 	proposal
 	locking

@@ -29,6 +29,8 @@ type pursuit struct {
 	postedBy string
 	// shownSignature says that the receiver's wallet has sent us one for it.
 	shownSignature bool
+	// lookBeforeSpare was the last look when the spare came.
+	lookBeforeSpare *blame.Look
 	aftermath
 }
 

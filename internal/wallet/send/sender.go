@@ -80,7 +80,8 @@ type Sender struct {
 	policy    policy.Follower
 	timelines flow.Recent[slots.Key, *timeline]
 	timers    node.Timers[timer]
-	woken     flow.Queue[timer] // Those that have fallen due, by sender.
+	woken     flow.Queue[timer]               // Those that have fallen due, by sender.
+	expiring  node.Timers[protocol.PaymentID] // Universal attempts, by claimBy.
 	traces    node.Timers[*trace]
 	intakes   node.Timers[*intake]
 	// Whose part each payment has that waits for a passing obstacle, until it looks again.
@@ -208,6 +209,7 @@ func (s *Sender) Ready() protocol.Instant {
 	s.followEra()
 	s.gate.EndRound(s.now)
 	s.shed()
+	s.claimExpiring()
 	s.wakePayments()
 	s.letIn()
 	s.keepOverdue()

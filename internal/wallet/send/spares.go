@@ -2,7 +2,10 @@ package send
 
 import (
 	"slices"
+	"time"
 
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/send/blame"
 	"example.com/relay/protocol"
 )
 
@@ -36,27 +39,94 @@ func (s *Sender) KeepSpares(receiver string, spares []protocol.PaymentSignature)
 			p.spare = new(spares[i])
 			p.spare.Payout.Path = slices.Clone(p.spare.Payout.Path) // Or it could pin a whole message.
 			if p.pursuit != nil {
-				p.looks = 0
+				p.looks, p.lookBeforeSpare = 0, p.lastLook
 			}
 			if p.wake == 0 || p.pursuit != nil { // The claims should now come back promptly.
 				s.after(s.patience(p), p)
+			}
+			if len(p.Hops) > 1 && s.now >= s.claimBy(p) {
+				s.useSpare(p)
 			}
 		}
 	}
 }
 
-// useSpare claims a late attempt's hops if our last look shows that the signature is not coming back by itself.
+// useSpare claims a late attempt's hops if the signature is not coming back by itself.
 // They would expire though the receiver has been paid.
 func (s *Sender) useSpare(p *payment) {
 	receiver := s.config.Network.Ledger(p.Order.Receiver.Ledger)
 	switch spare := p.spare; {
-	case s.Claim == nil || receiver == nil || p.lastLook == nil || !heldUp(p.lastLook.Sightings):
+	case s.Claim == nil || receiver == nil || !s.needsSpare(p):
 	case spare != nil:
 		p.spare = nil
 		s.Claim(receiver.Wallet, []protocol.PaymentSignature{*spare})
 	case s.lacksSpare(p, receiver.Wallet): // An earlier process may have had it.
 		s.out.Send(receiver.Wallet, &protocol.WantSpare{Payment: p.id})
 	}
+}
+
+// needsSpare goes by our last look. From claimBy there is no time for another, so only one that was taken
+// since the spare came can hold that back: a restore may have undone the payout of which it tells.
+func (s *Sender) needsSpare(p *payment) bool {
+	var look *blame.Look
+	if p.pursuit != nil {
+		look = p.lastLook
+	}
+	if look != nil && heldUp(look.Sightings) {
+		return true
+	}
+	return p.awaitsClaims() && s.now >= s.claimBy(p) && (p.spare == nil || look == nil || look == p.lookBeforeSpare)
+}
+
+// awaitsClaims reports whether some connector would lose if the attempt's receiver were paid and its other hops expired.
+func (p *payment) awaitsClaims() bool {
+	return p.stage == held && p.terms.Mode == protocol.Universal && len(p.Hops) > 1
+}
+
+// claimBy is when we stop leaving such an attempt to its connectors, however patient we would otherwise be. The hop before the last expires first.
+// It then has half of its gap left, or more if it could take longer than that to fetch the spare and claim.
+func (s *Sender) claimBy(p *payment) protocol.Instant {
+	in, out := p.Hops[len(p.Hops)-2], p.Hops[len(p.Hops)-1]
+	var needed time.Duration
+	if ledger := s.config.Network.Ledger(in.Ledger); ledger != nil {
+		needed = ledger.Bounds().Worst()
+	}
+	if receiver := s.market.WalletOf(out.Ledger); receiver != nil {
+		needed += s.market.RoundTrip(receiver)
+	}
+	return in.Expiry.Add(-max(needed, in.Expiry.Sub(out.Expiry)/2))
+}
+
+// mindExpiry has an attempt woken at claimBy, unless its own timer comes before that. Most end first, and so never need this one.
+func (s *Sender) mindExpiry(p *payment) {
+	if p.minded || !p.awaitsClaims() {
+		return
+	}
+	if by := s.claimBy(p); p.wake == 0 || p.wake >= by {
+		p.minded = true
+		s.expiring.Add(by, p.id)
+	}
+}
+
+// claimExpiring serves those timers.
+func (s *Sender) claimExpiring() {
+	matters := func(id protocol.PaymentID) bool { return s.attempts[id] != nil && s.attempts[id].awaitsClaims() }
+	left := customer.MaxChores
+	for id := range s.expiring.Due(s.now) {
+		if !matters(id) {
+			continue
+		}
+		p := s.attempts[id]
+		if s.now < s.claimBy(p) { // The delays by which that goes have fallen.
+			s.expiring.Add(s.claimBy(p), id)
+			continue
+		}
+		s.useSpare(p)
+		if left--; left == 0 {
+			break
+		}
+	}
+	s.out.WakeAt(s.expiring.NextThat(matters))
 }
 
 // heldUp reports whether a ledger is silent, or the last has paid and left the rest to connectors, which may be stalled.

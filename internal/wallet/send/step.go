@@ -77,7 +77,7 @@ func (s *Sender) enter(p *payment, next stage) {
 		p.heldUpTo = p.Order.Receiver.Ledger
 		s.shares.heldUp.Take(p.heldUpTo, 1)
 	}
-	p.stage, p.wake = next, 0
+	p.stage, p.wake, p.minded = next, 0, false
 	s.gate.Leave(&p.place)
 	if next != held {
 		p.freeLines()
@@ -155,6 +155,7 @@ func (t timer) stale() bool { return t.ticket.stale() || t.payment.wake != t.at 
 func (s *Sender) after(d time.Duration, p *payment) {
 	p.wake = s.now.Add(d)
 	s.timers.Add(p.wake, timer{p.ticket(), p.wake})
+	s.mindExpiry(p)
 }
 
 // wakePayments serves the timers that are due, each sender's in turn: one may have thousands due at once.

@@ -91,7 +91,7 @@ func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) 
 		}
 		first.Proof, first.Charter = m.Proof, m.Charter
 		if m.Terms.Mode == protocol.Universal && m.Proof != nil && d.now < first.Expiry && m.Terms.Accepted(&m.Proof.Acceptance) {
-			d.claim(d.now, q.party, &first.Prepare, hops, m.Proof.Acceptance.Signature)
+			d.claim(d.now, q.party, &first.Prepare, hops, m.Proof.Acceptance.Signature, maxWaiting)
 		}
 		q.first, q.hops, q.answer = first, hops, answer
 		q.begin()
@@ -119,9 +119,9 @@ func (d *Desk) recall(party ledgerclient.Party, m *protocol.Replay, done func(*p
 
 // claim carries a signature past a lost hop, to those before it that are still held. They would
 // otherwise be handed back, and the suspense account would pay for what the receiver has had.
-func (d *Desk) claim(now protocol.Instant, party ledgerclient.Party, first *protocol.Prepare, hops []protocol.Hop, signature protocol.Signature) {
+func (d *Desk) claim(now protocol.Instant, party ledgerclient.Party, first *protocol.Prepare, hops []protocol.Hop, signature protocol.Signature, mostQueued int) {
 	for i, id := range first.Terms.Escrows(first.Slot, hops) {
-		if ledger := d.ledgers.Of(hops[i].Ledger); i < len(hops)-1 && now < hops[i].Expiry && ledger.Queued(party.Member) < maxWaiting {
+		if ledger := d.ledgers.Of(hops[i].Ledger); i < len(hops)-1 && now < hops[i].Expiry && ledger.Queued(party.Member) < mostQueued {
 			ledger.DoFor(now, party, &protocol.Claim{Escrow: id, Signature: signature, Payment: new(first.Terms.ID())}, nil)
 		}
 	}

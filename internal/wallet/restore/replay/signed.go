@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"math"
 	"slices"
 
 	"example.com/relay/internal/config"
@@ -9,15 +10,16 @@ import (
 )
 
 // Signed claims the hops before the last, for a receiver whose ledger may be lost. If that is restored, they bring the last one back.
-// A receiver can sign and yet decline, so its ledger must have vouched for the last hop. It is too late once any other has expired.
+// A receiver can sign and yet decline, so its ledger must have vouched for the last hop.
+// Each hop goes by its own expiry, since the one after it may have executed long ago.
 func (d *Desk) Signed(network *config.Directory, receiver string, first *protocol.Prepare, hops []protocol.Hop, m *protocol.PaymentSignature) {
 	last := len(hops) - 1
 	switch {
-	case last < 1, d.now >= hops[last-1].Expiry:
+	case last < 1:
 	case !speaksFor(network, m.Replica, hops[last].Ledger), !m.PaidOut(first.Terms.Escrows(first.Slot, hops)[last]):
 	case first.Terms.Accepted(&protocol.Proof{Signature: m.Signature}):
 		d.witnessed.Put(m.Payment, m.Signature) // Our own ledger may be lost too.
-		d.claim(d.now, ledgerclient.Party{Member: receiver}, first, hops, m.Signature)
+		d.claim(d.now, ledgerclient.Party{Member: receiver}, first, hops, m.Signature, math.MaxInt) // There is one for each of our own attempts at most.
 	}
 }
 
