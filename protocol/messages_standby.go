@@ -38,6 +38,10 @@ type Outranked struct{ Rank uint64 }
 func (m *Outranked) Code(c *wire.Coder) { c.Fields(&m.Rank) }
 
 // Venues passes between a connector's two nodes. The waiting one names the ledgers that it watches, and the active one answers with those of its pairs.
-type Venues struct{ Ledgers []string }
+type Venues struct {
+	Ledgers []string
+	// Former, in an answer, are the other ledgers on which either node has had a pair. Payments that were taken over may be under way there.
+	Former []string
+}
 
-func (m *Venues) Code(c *wire.Coder) { c.Fields(&m.Ledgers) }
+func (m *Venues) Code(c *wire.Coder) { c.Fields(&m.Ledgers, &m.Former) }
