@@ -56,7 +56,8 @@ func (c *Connector) tellPartner() {
 	if c.cover.waiting != "" {
 		traded := ledgersOf(c.prices.Listing())
 		maps.DeleteFunc(c.cover.covered, func(ledger string, _ bool) bool { return !slices.Contains(traded, ledger) })
-		c.out.Send(c.cover.waiting, &protocol.Venues{Ledgers: traded})
+		former := slices.DeleteFunc(idsOf(c.venues.all), func(ledger string) bool { return slices.Contains(traded, ledger) })
+		c.out.Send(c.cover.waiting, &protocol.Venues{Ledgers: traded, Former: former})
 	}
 }
 
@@ -69,6 +70,7 @@ func (c *Connector) uncovered(ledger string) bool {
 type briefing struct {
 	covered map[string]bool // As in a cover, for when it takes over.
 	needed  []string        // The ledgers of its pairs,
+	former  []string        // and of earlier ones, which may be gone for good and so never make us unready,
 	heard   bool            // if it has said so in this spell.
 	told    int             // How many ledgers we have last named,
 	next    protocol.Instant
@@ -79,7 +81,7 @@ func (s *Standby) hearPartner(input any) {
 	b := &s.briefing
 	switch m := input.(type) {
 	case *protocol.Venues:
-		b.needed, b.heard = m.Ledgers, true
+		b.needed, b.former, b.heard = m.Ledgers, m.Former, true
 		s.watchNeeded()
 	case node.Down:
 		b.next = min(b.next, s.now.Add(askPartnerAgain))
@@ -88,11 +90,14 @@ func (s *Standby) hearPartner(input any) {
 
 // watchNeeded takes up the partner's ledgers. A payment through one may have been paid out at any time since we started.
 func (s *Standby) watchNeeded() {
-	for _, ledger := range s.briefing.needed {
+	for _, ledger := range slices.Concat(s.briefing.needed, s.briefing.former) {
 		if s.config.Network.Ledger(ledger) == nil {
 			continue
 		}
-		if s.briefing.covered[ledger] = true; s.watched[ledger] == nil {
+		if slices.Contains(s.briefing.needed, ledger) {
+			s.briefing.covered[ledger] = true
+		}
+		if s.watched[ledger] == nil {
 			for _, v := range s.venues.all {
 				v.skipped = earlier(v.skipped, v.poll.began)
 			}

@@ -95,3 +95,16 @@ func TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks(t *testing.T) {
 		}
 	}
 }
+
+// The connector may have closed its account there, or the ledger may be gone.
+func TestAWaitingNodeIsReadyWithoutALedgerThatItsPartnerHasLeft(t *testing.T) {
+	d := newHubDesk(t)
+	d.config.Connector.Pairs = []config.Pair{{From: "A", To: "H", Rate: [2]uint64{1, 1}}}
+	d.pair()
+	l := start(t, d.config.Waiting(), true, vfs.NewMem(), d.clock, nil)
+	s := l.core.(*Standby)
+	s.Step(l.now, d.config.Name, &protocol.Venues{Ledgers: []string{"A", "H"}, Former: []string{"B", "unknown"}})
+	if s.watched["B"] == nil || s.Unready() != nil {
+		t.Errorf("it watches %v, and is unready because %v", idsOf(s.venues.all), s.Unready())
+	}
+}

@@ -18,7 +18,7 @@ func (d *Desk) Signed(network *config.Directory, receiver string, first *protoco
 	case last < 1:
 	case !speaksFor(network, m.Replica, hops[last].Ledger), !m.PaidOut(first.Terms.Escrows(first.Slot, hops)[last]):
 	case first.Terms.Accepted(&protocol.Proof{Signature: m.Signature}):
-		d.witnessed.Put(m.Payment, m.Signature) // Our own ledger may be lost too.
+		d.witnessed.Put(m.Payment, m.Signature)                                                     // Our own ledger may be lost too.
 		d.claim(d.now, ledgerclient.Party{Member: receiver}, first, hops, m.Signature, math.MaxInt) // There is one for each of our own attempts at most.
 	}
 }
