@@ -38,22 +38,17 @@ var errPaidAnyway = wallet.Refuse(protocol.KeyReused, "this offer already had th
 func (s *server) accept(r *request) (any, error)  { return s.answerOffer(r, true) }
 func (s *server) decline(r *request) (any, error) { return s.answerOffer(r, false) }
 
-// answerOffer also waits for its answer to have left.
+// answerOffer is a batch of one.
 func (s *server) answerOffer(r *request, accept bool) (any, error) {
-	one, sent := make([]decision, 1), make(chan struct{})
+	one := make([]decision, 1)
 	one[0].read(r.PathValue("id"), accept)
-	if err := s.decide(r, one, func() { close(sent) }); err != nil {
+	if err := s.decide(r, one); err != nil {
 		return nil, err
 	}
 	if one[0].refusal != nil {
 		return nil, one[0].refusal
 	}
-	select {
-	case <-sent:
-		return struct{}{}, nil
-	case <-r.Context().Done():
-		return nil, r.Context().Err()
-	}
+	return struct{}{}, nil
 }
 
 // answerOffers gives a batch's answers, and returns the refusals of each list by their places.
@@ -62,17 +57,17 @@ func (s *server) answerOffers(r *request, accept, decline []string) (unaccepted,
 	for i, offer := range slices.Concat(accept, decline) {
 		all[i].read(offer, i < len(accept))
 	}
-	if err := s.decide(r, all, nil); err != nil {
+	if err := s.decide(r, all); err != nil {
 		return nil, nil, err
 	}
 	refusal := func(d decision) *client.Error { return d.refusal }
 	return refusals(all[:len(accept)], refusal), refusals(all[len(accept):], refusal), nil
 }
 
-// decide gives some answers, and returns once no crash could take them back. That is one visit to the core, unless some are to bills.
+// decide gives some answers, and returns once they have left and no crash could take them back. That is one visit to the core, unless some are to bills.
 // If it returns a refusal, none of them has had any effect.
-func (s *server) decide(r *request, all []decision, sent wallet.Sent) error {
-	ctx, rescue := r.Context(), s.core.startRescue(all, r.customer)
+func (s *server) decide(r *request, all []decision) error {
+	ctx, rescue, sent := r.Context(), s.core.startRescue(all, r.customer), make(chan struct{})
 	var bills []*decision
 	unsaved, err := askIf(ctx, s.core, (*wallet.Wallet).WhenOffersAreIn, (*wallet.Wallet).TakesAnswers, func(w *wallet.Wallet, done wallet.Answer[error]) {
 		for i := range all {
@@ -80,8 +75,11 @@ func (s *server) decide(r *request, all []decision, sent wallet.Sent) error {
 				bills = append(bills, &all[i])
 			}
 		}
-		if w.WhenSent(rescue.stop); sent != nil {
-			w.WhenSent(sent, all[0].offer)
+		w.WhenSent(rescue.stop)
+		if given := givenOf(all); len(given) > 0 {
+			w.WhenSent(func() { close(sent) }, given...)
+		} else {
+			close(sent)
 		}
 		if len(bills) > 0 {
 			done(nil, nil)
@@ -96,6 +94,13 @@ func (s *server) decide(r *request, all []decision, sent wallet.Sent) error {
 	}
 	if unsaved != nil { // This is no refusal, since the answers have left.
 		err = fmt.Errorf("saving answers to offers: %s", unsaved.Error())
+	}
+	if err == nil { // A row saves an answer only for a wallet that is back by the deadline.
+		select {
+		case <-sent:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
 	}
 	if err = rescue.conclude(all, err); err == nil {
 		s.confirmUnknown(ctx, all)
@@ -148,15 +153,20 @@ func (s *server) acceptBills(ctx context.Context, bills []*decision) error {
 	return err
 }
 
-// whenSaved runs in the core's turn. It refuses the declines whose offers have been paid after all.
-func whenSaved(w *wallet.Wallet, all []decision, done wallet.Answer[error]) {
+// givenOf names the offers whose answers have not been refused.
+func givenOf(all []decision) []protocol.PaymentID {
 	given := make([]protocol.PaymentID, 0, len(all))
 	for i := range all {
 		if all[i].refusal == nil {
 			given = append(given, all[i].offer)
 		}
 	}
-	w.WhenSaved(given, func(unsaved error) {
+	return given
+}
+
+// whenSaved runs in the core's turn. It refuses the declines whose offers have been paid after all.
+func whenSaved(w *wallet.Wallet, all []decision, done wallet.Answer[error]) {
+	w.WhenSaved(givenOf(all), func(unsaved error) {
 		for i := range all {
 			if d := &all[i]; !d.accept && d.refusal == nil && w.Thwarted(d.offer) {
 				d.refusal = errPaidAnyway

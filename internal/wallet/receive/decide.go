@@ -39,6 +39,7 @@ type submitting struct {
 	sent, latest protocol.Instant    // When it was last submitted, and is pressing again.
 	reported     bool                // Its sender has been told that it is here.
 	overdue      bool                // Its verdict is.
+	claiming     bool                // Our ledger has yet to answer its claim.
 	committee    *protocol.Committee // For a rescue.
 	unsent       []*answers.Call     // See WhenSent.
 }
@@ -147,7 +148,7 @@ func (r *Receiver) decide(o *offer, a answer, orElse protocol.Refusal) {
 	case atomic:
 		r.submit(o)
 	case a == accepted:
-		r.answering.claims = append(r.answering.claims, o)
+		o.claiming, r.answering.claims = true, append(r.answering.claims, o)
 	case o.stage == answered:
 		r.handBack(&o.escrow)
 	}
@@ -163,10 +164,31 @@ func (r *Receiver) submitInTurn(o *offer) {
 		o.answered = r.now
 		r.submit(o)
 	}
-	for _, call := range o.unsent {
-		call.Pass(nil)
+	o.passUnsent()
+}
+
+// withheld reports whether an offer's answer has yet to be in a batch, or a claim has yet to be with our ledger. It would die with this process.
+func (o *offer) withheld() bool {
+	rationed := o.answer == accepted && o.terms().Mode == protocol.Atomic && o.submits == 0
+	return o.stage == answered && (o.claiming || rationed || o.awaits(submitChore))
+}
+
+// passUnsent lets go the calls that wait for an answer which is no longer withheld.
+func (o *offer) passUnsent() {
+	if len(o.unsent) > 0 && !o.withheld() {
+		for _, call := range o.unsent {
+			call.Pass(nil)
+		}
+		o.unsent = nil
 	}
-	o.unsent = nil
+}
+
+// A claimant is an offer that waits for the reply to its claim. That may wait for its sender's turn, and be overtaken by its row.
+type claimant offer
+
+func (c *claimant) Replied(*protocol.Reply) {
+	c.claiming = false
+	(*offer)(c).passUnsent()
 }
 
 // submit puts the receiver's answer in the next batch for its committee.
@@ -180,6 +202,7 @@ func (r *Receiver) submit(o *offer) {
 		}
 		wait = max(submitAgain, r.answering.settling.Value()) << min(o.submits, 3)
 		o.submits, o.sent, o.latest = o.submits+1, r.now, r.now.Add(longest)
+		o.passUnsent()
 	}
 	if o.stage == answered {
 		r.remindToSubmit(o, wait)
@@ -264,7 +287,9 @@ func (r *Receiver) signClaims() {
 	for i, o := range offers {
 		if claims[i].Escrow == o.escrow.ID {
 			o.signature = &claims[i].Signature
-			r.home.DoFor(r.now, o.party(), &claims[i], nil)
+			r.home.Submit(r.now, o.party(), &claims[i], (*claimant)(o))
+		} else {
+			(*claimant)(o).Replied(nil)
 		}
 	}
 	clear(offers)
@@ -275,11 +300,11 @@ func (r *Receiver) signClaims() {
 type Sent = submit.Sent
 
 // WhenSent has sent notified with the round that sends the last of the answers given so far.
-// Of those that are waiting their turn, it waits only for the offers named.
+// Of those that are withheld, it waits only for the offers named.
 func (r *Receiver) WhenSent(sent Sent, offers ...protocol.PaymentID) {
 	call := answers.NewCall(func(error) { r.submits.WhenSent(sent) })
 	for _, id := range offers {
-		if o := r.offers[id]; o != nil && o.awaits(submitChore) {
+		if o := r.offers[id]; o != nil && o.withheld() {
 			o.unsent = append(o.unsent, call.More())
 		}
 	}
