@@ -47,13 +47,19 @@ func (s *Sender) followEra() {
 	}
 }
 
-// awaitWord has a payment wait for that, and reports whether it must.
+// awaitWord has a payment wait until its provider lets money leave, and reports whether it must.
+// That word is in the rows, with its lists and its accounts' holders. Rows that have not been read look as if they forbade nothing.
 func (s *Sender) awaitWord(p *payment) bool {
-	if !s.Restores.Halted() {
+	why := failure{customer.Halted, s.home.Ledger.ID}
+	switch {
+	case s.Restores.Halted():
+	case !s.rows.Serving():
+		why = failure{protocol.Unavailable, s.config.Name}
+	default:
 		return false
 	}
 	s.standDown(p)
-	s.await(p, failure{customer.Halted, s.home.Ledger.ID})
+	s.await(p, why)
 	return true
 }
 

@@ -42,6 +42,7 @@ type proposal struct {
 	reminded protocol.Instant // Since when its connectors have had their pledges.
 	tags     []uint64         // Of this round's questions.
 	open     int
+	drawn    bool // The attempt has its nonce.
 	failed   bool // Somebody has refused in this round.
 	prompt   bool // The next terms will be.
 	limited  bool // Some connector had the money, but not for this payment.
@@ -74,9 +75,7 @@ func (s *Sender) begin(p *payment) {
 	p.proposal = proposal{began: s.now, giveUp: s.lastChance(p)}
 	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(s.now), 0) / time.Second))
 	p.prompt = s.mayBePrompt(p)
-	// It is fresh, so that a lost attempt's verdict or signature can settle no other.
-	fresh := s.config.Key.Secret("nonce", &p.slot, &s.now, &s.era)
-	p.Nonce = holders.Mark(s.rows.Peek(), p.slot.Payer, customer.Tagged(fresh, s.tagOf(p)))
+	s.drawNonce(p)
 	if connector := s.market.Peer(p.Failure.By); connector != nil {
 		p.setSuspect(connector) // It turned the last attempt away, so another is tried first.
 	}
@@ -86,11 +85,22 @@ func (s *Sender) begin(p *payment) {
 	s.propose(p)
 }
 
+// drawNonce gives an attempt a fresh one, so that a lost attempt's verdict or signature can settle no other.
+// It bears the mark of the account's holder, so it must wait for the rows.
+func (s *Sender) drawNonce(p *payment) {
+	if p.drawn || !s.rows.Serving() {
+		return
+	}
+	fresh := s.config.Key.Secret("nonce", &p.slot, &s.now, &s.era)
+	p.Nonce, p.drawn = holders.Mark(s.rows.Peek(), p.slot.Payer, customer.Tagged(fresh, s.tagOf(p))), true
+}
+
 // propose takes the best remaining route. It asks all at once those on it whose yes is in doubt, or if there are none, goes ahead.
 func (s *Sender) propose(p *payment) {
 	if s.awaitWord(p) || s.askBeforeAttempt(p) {
 		return
 	}
+	s.drawNonce(p)
 	reminding := s.remind(p)
 	plan, why := s.choose(p)
 	if plan == nil && p.stranded() {

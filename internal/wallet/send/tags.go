@@ -42,7 +42,7 @@ func SaveTagSecret(t *state.Tx, c *config.Node) {
 	t.Put(tagSecretRow, secret[:])
 }
 
-// tagOf keeps the tag of an earlier attempt, since another may follow that before the rows have been read.
+// tagOf keeps the tag of an earlier attempt, since another may follow that before the wallet serves, and has its secret.
 func (s *Sender) tagOf(p *payment) uint64 {
 	if earlier := customer.TagIn(&p.Nonce); earlier != 0 {
 		return earlier
