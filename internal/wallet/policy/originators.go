@@ -140,3 +140,13 @@ func Ordered(p *notes.Private) string {
 	maps.Copy(ordered, membersOf(p.Displaced))
 	return ordered.String()
 }
+
+// Attached is the provider's part of some party data, or is empty.
+func Attached(p *notes.Private) string {
+	if p.Parties == nil || p.Members == nil {
+		return ""
+	}
+	ours := membersOf(p.Parties.Data)
+	maps.DeleteFunc(ours, func(name string, _ jsontext.Value) bool { return !slices.Contains(p.Members, name) })
+	return ours.String()
+}

@@ -57,6 +57,17 @@ func (s *Sender) attach(p *payment, originator string) failure {
 	return failure{}
 }
 
+// attachMore puts the core's data over what is attached already. The rest of that stays, or the customer's members
+// that it has displaced would come back, and the core has never seen those.
+func (s *Sender) attachMore(p *payment, originator string) failure {
+	private, _ := s.scribe.Private(&p.note)
+	both, _, fits := policy.Attach(policy.Attached(&private), originator)
+	if !fits {
+		return failure{customer.PartiesTooLong, s.config.Name}
+	}
+	return s.attach(p, both)
+}
+
 // askCore puts an order to its provider's core, with a route if that screens. done is not called if the payment has moved on.
 func (s *Sender) askCore(p *payment, route *banking.Route, again bool, done func(failure)) {
 	t, asked := p.ticket(), customer.Approval{Order: s.orders.AsOrdered(&p.note), Route: route, OnlyScreen: again}
@@ -74,7 +85,7 @@ func (s *Sender) askCore(p *payment, route *banking.Route, again bool, done func
 			p.screenedRoutes = append(p.screenedRoutes, route)
 		}
 		if refusal == protocol.OK && originator != "" && !again {
-			why = s.attach(p, originator)
+			why = s.attachMore(p, originator)
 		}
 		done(why)
 	}

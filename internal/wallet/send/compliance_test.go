@@ -162,3 +162,31 @@ func TestATimelineHasTheWaitForTheCore(t *testing.T) {
 		t.Errorf("it is %+v", got)
 	}
 }
+
+func TestTheCoresDataBringsBackNoMemberOfTheCustomersThatItNeverSaw(t *testing.T) {
+	c, o := pooled(newCounter(t)), payroll(1)[0]
+	c.write(func(t *state.Tx) {
+		policy.SetOriginator(t, "0", `{"originatingVASP":{"name":"Ours"},"originator":{"name":"Amina"}}`)
+	})
+	o.Parties = `{"originatingVASP":{"name":"Forged"},"purpose":"rent"}`
+	c.PayFor(nil, o, nil)
+	asked := c.approval()
+	asked.Explain("", `{"originator":{"name":"Amina","risk":"low"}}`)
+	asked.Decide(protocol.OK)
+	c.Round("")
+	_, prepare := c.agree()
+	if got := c.partiesIn(prepare); got != `{"originatingVASP":{"name":"Ours"},"originator":{"name":"Amina","risk":"low"},"purpose":"rent"}` {
+		t.Errorf("the core is shown %s, and it sends %s", asked.Parties, got)
+	}
+	if refusal := c.PayFor(nil, o, nil); refusal != nil {
+		t.Errorf("a repeat gets %v", refusal)
+	}
+}
+
+func (c *counter) partiesIn(attempt *protocol.Prepare) string {
+	sent, _ := c.Slots.PartiesOf(slots.Note(&protocol.Escrow{Prepare: *attempt}))
+	if sent == nil || sent.Digest() != attempt.Terms.Parties {
+		return ""
+	}
+	return sent.Data
+}
