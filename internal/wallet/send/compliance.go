@@ -20,13 +20,40 @@ func (s *Sender) identifies() bool {
 
 // identify attaches what the rows have. The data is then in the order's note, so every attempt has the same, whichever process makes it.
 func (s *Sender) identify(p *payment) failure {
-	switch originator, withheld := policy.Originator(s.rows.Peek(), p.Order.Sender); {
-	case withheld:
+	originator, withheld := policy.Originator(s.rows.Peek(), p.Order.Sender)
+	removed := originator == "" && p.originator != ""
+	switch p.originator = originator; {
+	case withheld, removed && s.policy.Policy().Requires:
 		return failure{customer.NoOriginator, s.config.Name}
 	case originator != "":
 		return s.attach(p, originator)
 	}
 	return failure{}
+}
+
+// misidentified reports whether the provider's data about a sender, or its need for some, has changed since the order passed its checks.
+// An order that has made an attempt with such data keeps that.
+func (s *Sender) misidentified(p *payment) bool {
+	if !s.identifies() {
+		return false
+	}
+	if private, _ := s.scribe.Private(&p.note); p.saved != nil && private.Members != nil {
+		return false
+	}
+	originator, withheld := policy.Originator(s.rows.Peek(), p.Order.Sender)
+	return withheld || originator != p.originator || s.identified(p) != failure{}
+}
+
+// identifyLate sends such an order back to be identified, and reports whether it has. Whoever screened its old data sees the new.
+func (s *Sender) identifyLate(p *payment) bool {
+	if !s.misidentified(p) {
+		return false
+	}
+	s.standDown(p)
+	s.park(p)
+	p.check, p.screened, p.screenedRoutes = checkSender, false, nil
+	s.runCheck(p)
+	return true
 }
 
 // identified follows the core's turn to give such data.

@@ -50,6 +50,7 @@ type payment struct {
 	hindered    []*market.Peer // Connectors that a ledger's break kept from an attempt.
 	screened    bool           // Its receiver's wallet has agreed to a Confirm.
 
+	originator     string           // What the rows had of its sender when it was last identified.
 	screenedRoutes []*banking.Route // Those to which its provider's core has agreed.
 
 	// These count changes of slot, hops or terms, and entries into a stage, for tickets.

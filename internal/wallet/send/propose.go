@@ -97,7 +97,7 @@ func (s *Sender) drawNonce(p *payment) {
 
 // propose takes the best remaining route. It asks all at once those on it whose yes is in doubt, or if there are none, goes ahead.
 func (s *Sender) propose(p *payment) {
-	if s.awaitWord(p) || s.askBeforeAttempt(p) {
+	if s.awaitWord(p) || s.askBeforeAttempt(p) || s.identifyLate(p) {
 		return
 	}
 	s.drawNonce(p)

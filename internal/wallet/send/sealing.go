@@ -55,13 +55,19 @@ func (s *Sender) sealed(request *preparation) {
 		p.how, p.Early = market.HopByHop, 0
 		a = s.attempt(p, a.Terms)
 	}
-	if a == nil || !s.market.Permits(p.plan) { // Somebody has left the directory, or the provider's lists, since it agreed.
+	if a == nil || !s.mayLock(p) { // Somebody has left the directory since it agreed, or the provider has changed a rule.
 		p.freeLines()
 		p.cover(0)
 		s.propose(p)
 		return
 	}
 	s.lock(p, a, request)
+}
+
+// mayLock is the last word before money leaves. It has every rule of the provider's that may have changed while an order waited,
+// and propose has the remedy for each. Our ledger itself judges an account's standing.
+func (s *Sender) mayLock(p *payment) bool {
+	return s.rows.Serving() && !s.Restores.Halted() && s.market.Permits(p.plan) && !s.misidentified(p)
 }
 
 // ExpectToPay prepares for payments by way of a peer, or to it.
