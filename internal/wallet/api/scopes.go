@@ -14,7 +14,7 @@ import (
 // scopesFor has the scopes of which a named token needs one for each route. It can use no route that is left out.
 var scopesFor = map[string][]client.Scope{
 	"GET /v1/info":                 {client.MayRead, client.MayPay, client.MayReceive, client.MayOpen, client.MayFreeze, client.MayCash, client.MayAudit, client.MayComply},
-	"POST /v1/quotes":              {client.MayPay, client.MayRead},
+	"POST /v1/quotes":              {client.MayPay},
 	"POST /v1/payments":            {client.MayPay},
 	"GET /v1/payments":             {client.MayRead},
 	"POST /v1/repeats":             {client.MayPay},
