@@ -154,7 +154,7 @@ func (m *sheet) connector(s *connector.Status) {
 	for _, e := range s.Earnings {
 		m.counter("connector_forwards", "Payments forwarded.", e.Executed, "from", e.From, "to", e.To, "outcome", "executed")
 		m.counter("connector_forwards", "Payments forwarded.", e.Refunded, "from", e.From, "to", e.To, "outcome", "refunded")
-		m.gauge("connector_margin", "What it has earned, in the smallest unit of 'from'.", float64(e.Margin), "from", e.From, "to", e.To)
+		m.gauge("connector_margin", "What it has earned, in the smallest unit of 'from'.", e.Margin.Float(), "from", e.From, "to", e.To)
 	}
 	for refusal, n := range s.Refusals {
 		m.counter("connector_refusals", "Payments refused.", n, "refusal", string(refusal))

@@ -99,7 +99,7 @@ func (s *session) printEarnings(c *connector.Status, now time.Time) {
 	for _, e := range c.Earnings {
 		rows = append(rows, []string{
 			e.From + " → " + e.To, fmt.Sprint(e.Executed), fmt.Sprint(e.Refunded),
-			s.money.format(e.From, int64(e.Received)), s.money.format(e.To, int64(e.Paid)), s.money.format(e.From, int64(e.Margin)),
+			s.money.formatTotal(e.From, e.Received.Int()), s.money.formatTotal(e.To, e.Paid.Int()), s.money.formatTotal(e.From, e.Margin.Int()),
 		})
 	}
 	if len(rows) > 0 {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"math/big"
 	"strconv"
 	"strings"
 
@@ -14,8 +15,10 @@ import (
 // A currency reads and writes one ledger's amounts as people do: 1,250.00 KES.
 type currency client.Ledger
 
-func (c currency) format(amount int64) string {
-	text := client.Decimal(amount, c.Scale)
+func (c currency) format(amount int64) string { return c.group(client.Decimal(amount, c.Scale)) }
+
+// group parts a decimal number's thousands, and names the asset.
+func (c currency) group(text string) string {
 	whole, _, _ := strings.Cut(text, ".")
 	for i := len(whole) - 3; i > 0 && text[i-1] != '-'; i -= 3 {
 		text = text[:i] + "," + text[i:]
@@ -99,6 +102,13 @@ func (all currencies) of(address string) (currency, error) {
 func (all currencies) format(address string, amount int64) string {
 	c, _ := all.of(address)
 	return c.format(amount)
+}
+
+// formatTotal is format for a sum that may be beyond 64 bits.
+func (all currencies) formatTotal(address string, sum *big.Int) string {
+	c, _ := all.of(address)
+	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(c.Scale)), nil)
+	return c.group(new(big.Rat).SetFrac(sum, unit).FloatString(c.Scale))
 }
 
 func (all currencies) parse(address string, words ...string) (int64, error) {

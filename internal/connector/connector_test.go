@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/earnings"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -263,7 +264,7 @@ func TestStatusShowsWhoHoldsWhatAndWhy(t *testing.T) {
 	if r := s.Recent[0]; s.Refusals[protocol.OverLimit] != 1 || r.Amount != 8000 || r.Reputation != "heavy" || r.Full != "corridor" {
 		t.Errorf("the refusal: %+v", r)
 	}
-	if want := []Earnings{{From: "A", To: "B", Executed: 1, Received: 1011, Paid: 1000, Margin: 11}}; !slices.Equal(s.Earnings, want) {
+	if want := []Earnings{{From: "A", To: "B", Executed: 1, Received: earnings.TotalOf(1011), Paid: earnings.TotalOf(1000), Margin: earnings.TotalOf(11)}}; !slices.Equal(s.Earnings, want) {
 		t.Errorf("the earnings: %+v", s.Earnings)
 	}
 

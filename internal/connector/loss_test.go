@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/connector/earnings"
 	"example.com/relay/protocol"
 )
 
@@ -180,16 +181,16 @@ func TestAnExpiredEscrowWhoseSlotIsAnotherPaymentsIsNoLoss(t *testing.T) {
 
 func TestAPaymentIsEarnedOnlyOnceItIsClaimed(t *testing.T) {
 	for answer, want := range map[protocol.Refusal]Earnings{
-		protocol.OK:              {Received: 1011, Margin: 11},
-		protocol.AlreadyRefunded: {Margin: -1000},
+		protocol.OK:              {Received: earnings.TotalOf(1011), Margin: earnings.TotalOf(11)},
+		protocol.AlreadyRefunded: {Margin: earnings.TotalOf(-1000)},
 	} {
 		p := newPast(t)
 		p.accept(p.fund(p.propose(1, 1011, 1000, protocol.OK)))
-		if e := p.Status().Earnings[0]; e.Received != 0 || e.Margin != 0 {
+		if e := p.Status().Earnings[0]; e.Received != earnings.TotalOf(0) || e.Margin != earnings.TotalOf(0) {
 			t.Errorf("before A has answered: %+v", e)
 		}
 		p.answerClaim(answer)
-		want.From, want.To, want.Executed, want.Paid = "A", "B", 1, 1000
+		want.From, want.To, want.Executed, want.Paid = "A", "B", 1, earnings.TotalOf(1000)
 		if e := p.Status().Earnings[0]; e != want {
 			t.Errorf("the claim's answer is %q, and the books have %+v", answer, e)
 		}

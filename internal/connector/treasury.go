@@ -31,8 +31,8 @@ type drain struct {
 func (c *Connector) hourlyDrains(now protocol.Instant) map[string]float64 {
 	d, latest, eras := &c.drains, drain{now, map[string]protocol.Amount{}}, 0
 	for _, p := range c.earnings.Pairs() {
-		latest.out[p.To] += p.Paid
-		latest.out[p.From] -= p.Received
+		latest.out[p.To] += p.Paid.Wrapped()
+		latest.out[p.From] -= p.Received.Wrapped()
 	}
 	for _, a := range c.accounts {
 		eras += a.eras

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
+	"example.com/relay/internal/connector/earnings"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/cheats"
@@ -344,7 +345,7 @@ func TestAConnectorsEarningsStartAgainInANewEra(t *testing.T) {
 		d.runUntil(d.end)
 		d.awaitBooks()
 		gained := d.do("B", &protocol.GetBalance{Account: "c1"}).Body.(*protocol.Balance).Available - 100_000
-		want := connector.Earnings{From: "B", To: "C", Executed: 1, Received: gained, Paid: 100, Margin: gained - 100}
+		want := connector.Earnings{From: "B", To: "C", Executed: 1, Received: earnings.TotalOf(gained), Paid: earnings.TotalOf(100), Margin: earnings.TotalOf(gained - 100)}
 		if got := d.named["c1"].process.connector.Status().Earnings; len(got) != 1 || got[0] != want || gained != 103 {
 			t.Errorf("it has gained %d, and says %+v", gained, got)
 		}

@@ -10,16 +10,16 @@ import (
 
 // A Pair is one pair's trade, since the start or either ledger's new era. The two amounts are in different assets.
 type Pair struct {
-	From     string          `json:"from"`
-	To       string          `json:"to"`
-	Executed uint64          `json:"executed"`
-	Refunded uint64          `json:"refunded"`
-	Received protocol.Amount `json:"received"` // On From. A universal payment counts once it is claimed.
-	Paid     protocol.Amount `json:"paid"`     // On To.
+	From     string `json:"from"`
+	To       string `json:"to"`
+	Executed uint64 `json:"executed"`
+	Refunded uint64 `json:"refunded"`
+	Received Total  `json:"received"` // On From. A universal payment counts once it is claimed.
+	Paid     Total  `json:"paid"`     // On To.
 	// Margin is what was received beyond the worth of what was paid, on From. It
 	// takes the true rate to be midway between our two, and without a reverse
 	// pair it is only the fees. A claim that is refused counts against it.
-	Margin protocol.Amount `json:"margin"`
+	Margin Total `json:"margin"`
 }
 
 // A Book has the pairs that have been traded. The zero value has none.
@@ -42,7 +42,7 @@ func (b *Book) Refunded(from, to string) { b.of(from, to).Refunded++ }
 func (b *Book) PaidOut(from, to string, in, out, worth protocol.Amount) Receivable {
 	p := b.of(from, to)
 	p.Executed++
-	p.Paid += out
+	p.Paid.add(out)
 	return Receivable{p, in, worth}
 }
 
@@ -71,9 +71,9 @@ func (r Receivable) Close(received bool) {
 	if r.pair == nil {
 		return
 	}
-	r.pair.Margin -= r.worth
+	r.pair.Margin.add(-r.worth)
 	if received {
-		r.pair.Received += r.amount
-		r.pair.Margin += r.amount
+		r.pair.Received.add(r.amount)
+		r.pair.Margin.add(r.amount)
 	}
 }
