@@ -38,10 +38,12 @@ func (r *Receiver) checkName(o *offer) {
 // A name that we have confirmed to its wallet need not wait for the limit on those.
 func (r *Receiver) nameFound(o *offer, refusal protocol.Refusal, name string) {
 	origin, guess := r.origins.of(o.origin()), &protocol.Confirm{Sender: o.sender(), Name: o.Annex.Name}
-	name = cmp.Or(name, payee.Name(r.rows.Peek(), o.escrow.Payee))
+	rows := r.rows.Peek()
+	name = cmp.Or(name, payee.Vouched(rows, o.escrow.Payee))
+	suspended := refusal == protocol.OK && name == "" && payee.Name(rows, o.escrow.Payee) != "" // It may be a thief's, or the holder's own.
 	switch {
 	case o.stage != vetting:
-	case refusal == protocol.Unavailable, !origin.matched.Get(pairing(o.escrow.Payee, guess.Name)) && !origin.mayGuess(r.now, guess):
+	case refusal == protocol.Unavailable, suspended, !origin.matched.Get(pairing(o.escrow.Payee, guess.Name)) && !origin.mayGuess(r.now, guess):
 		o.nameAgain = true
 		r.remindAfter(nameAgain, o)
 	case refusal == protocol.OK && sameName(guess.Name, name):
