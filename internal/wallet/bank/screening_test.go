@@ -12,6 +12,7 @@ import (
 	"example.com/relay/client/banking"
 	"example.com/relay/examples/bank/books"
 	"example.com/relay/lab/banks"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/lab/testkit/slow"
 )
@@ -77,5 +78,36 @@ func TestACoreScreensCashAndGivesReasonsAndTheSendersData(t *testing.T) {
 	w.pay("small", "A:1", "B:1", 100, "paid")
 	if sent, err := a.SentParties(ctx, "A:1", "small"); !strings.Contains(string(sent), "{[A B] [AB]}") {
 		t.Errorf("it has sent %s (%v)", sent, err)
+	}
+}
+
+func TestATransferToAConnectorIsScreenedAndExported(t *testing.T) {
+	bugs.Open(t, 5411, bugs.Always)
+	w := newWorld(t)
+	server := httptest.NewServer(banking.Handler(limiter{banks.NewMemory(nil)}, []byte(strings.Repeat("s", 32))))
+	defer server.Close()
+	a, ctx, treasury := w.Wallet("A"), t.Context(), "A:AB"+client.TreasurySuffix
+	_, err := a.ChangeAccounts(ctx, client.AccountChange{Action: client.Open, Accounts: []string{treasury}})
+	w.Check(err)
+	_, err = a.Withdraw(ctx, "A:1", client.Cash{Key: "for the float", Amount: 1200})
+	w.Check(err)
+	w.Restart("A/wallet", func(n *pocket.Node) { n.Config.Bank.URL, n.Config.Bank.Screen = server.URL, true })
+	sweep := func(deposits ...string) int64 {
+		for _, key := range deposits {
+			_, err := a.Deposit(ctx, treasury, client.Cash{Key: key, Amount: 400})
+			w.Check(err)
+		}
+		swept, _ := a.Sweep(ctx, treasury)
+		return swept.Amount
+	}
+	if sweep("small") != 400 {
+		t.Fatal("set-up: a small sum is not swept")
+	}
+	var export strings.Builder
+	if w.Check(a.TravelRuleExport(ctx, time.Time{}, time.Time{}, &export)); !strings.Contains(export.String(), treasury) {
+		t.Errorf("the regulator's export lacks it:\n%s", &export)
+	}
+	if swept := sweep("first", "second"); swept > 0 {
+		t.Errorf("%d has left, which is over the core's limit", swept)
 	}
 }
