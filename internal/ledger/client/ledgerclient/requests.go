@@ -33,6 +33,12 @@ type Forgoer interface {
 	Forgone() bool
 }
 
+// A Departer is a Waiter that is also told each time that its request is sent, which may be long after it was made. It must make no request then.
+type Departer interface {
+	Waiter
+	Departed()
+}
+
 type callback func(*protocol.Reply)
 
 func (f callback) Replied(r *protocol.Reply) {
@@ -193,6 +199,9 @@ func (c *Client) send(r *request) {
 		Kept: r.body == wire.Value(r.prepare) && c.reader.Places > 0,
 	}
 	c.transmit(r, m)
+	if w, ok := r.waiter.(Departer); ok {
+		w.Departed()
+	}
 }
 
 // reply takes the answer to the request that was sent under a tag.
