@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a beat, an acceptance by `/v1/batch`, and a crash of the receiver's wallet that lasts until the deadline
 - Found by: an independent trial (G3)
-- Tests: `TestNoCallConfirmsAnAcceptanceBeforeItHasLeft`, `TestAnAcceptanceThatARationWithholdsIsNotSaidToHaveLeft`, `TestAUniversalAcceptanceIsSaidToHaveLeftOnlyOnceTheLedgerHasItsClaim`
+- Tests: `TestNoCallConfirmsAnAcceptanceBeforeItHasLeft`, `TestAnAcceptanceThatARationWithholdsIsNotSaidToHaveLeft`, `TestAUniversalAcceptanceIsSaidToHaveLeftOnlyOnceItsClaimHas`
 
 **How it showed.** With a beat of 200 ms, the wallet was killed as soon as it had answered a batch, over 3 s before the deadline. Six payments of six were refunded. The single call had no such loss.
 
@@ -12,10 +12,12 @@
 
 **The same mistake elsewhere.** We found two more by reading, and both calls had them. An acceptance that a notaries' ration withheld was said to have left. So was a universal claim that still waited for its sender's turn at the ledger, where the row can overtake it.
 
-**The fix.** The single call is now a batch of one. It returns once every answer that was not refused is in a message to its committee, or has the ledger's reply to its claim, or has seen its offer end.
+**The fix.** The single call is now a batch of one. It returns once every answer that was not refused is in a message to its committee or its ledger, or has seen its offer end.
+
+**What failed.** We first waited for the ledger's reply to a claim. Three fault tests then hung, since they have a call return while the ledger reads no claims, so the ledger's client now says when a request leaves.
 
 **Cost.** A batch with answers returns up to one beat later, and later still if some of them wait for their turn or for a ration. The other answers in it leave as soon as before. We did not measure its effect on a client's rate.
 
-**What remains.** A message that is with a link which has yet to be made dies with the process. Its row then serves only a wallet that is back by the deadline.
+**What remains.** A message that is with a link which has yet to be made dies with the process, as does one that its reader drops when the link ends. Its row then serves only a wallet that is back by the deadline.
 
-**Why our checks missed it.** The simulator calls the core, and not the API. The trials on real processes start a killed wallet again before the deadline, or excuse the refund, and only a busy network has a beat.
+**Why our checks missed it.** The simulator calls the core, and not the API. `lab/check` does not call an acceptance timely if its wallet then fails, and only a busy network has a beat.

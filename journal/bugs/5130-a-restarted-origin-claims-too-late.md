@@ -27,4 +27,4 @@ We could also have shortened the wait between looks. That would add probes, and 
 
 **Cost.** A payment that is still held so late costs one `WantSpare`, or two signature checks and its claims. One that goes well costs a timer at most.
 
-**Why our checks missed it.** The simulator and the audits excuse any loss of a connector that was down for longer than it allows, and so cannot tell one that could have been saved.
+**Why our checks missed it.** The promise excepts a stall beyond the bounds, so our checks excuse any loss in one, and cannot tell a connector that could have been saved.

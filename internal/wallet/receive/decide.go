@@ -39,7 +39,7 @@ type submitting struct {
 	sent, latest protocol.Instant    // When it was last submitted, and is pressing again.
 	reported     bool                // Its sender has been told that it is here.
 	overdue      bool                // Its verdict is.
-	claiming     bool                // Our ledger has yet to answer its claim.
+	claiming     bool                // Its claim has yet to be sent.
 	committee    *protocol.Committee // For a rescue.
 	unsent       []*answers.Call     // See WhenSent.
 }
@@ -48,6 +48,7 @@ type submitting struct {
 type answering struct {
 	settling   flow.Timeout
 	claims     []*offer         // To be signed at the end of this round.
+	ended      bool             // Our part of this round has.
 	notaryNews protocol.Instant // The latest that hurryRepeats has acted on.
 }
 
@@ -167,7 +168,7 @@ func (r *Receiver) submitInTurn(o *offer) {
 	o.passUnsent()
 }
 
-// withheld reports whether an offer's answer has yet to be in a batch, or a claim has yet to be with our ledger. It would die with this process.
+// withheld reports whether an offer's answer has yet to be in a batch, or its claim has yet to be sent. It would die with this process.
 func (o *offer) withheld() bool {
 	rationed := o.answer == accepted && o.terms().Mode == protocol.Atomic && o.submits == 0
 	return o.stage == answered && (o.claiming || rationed || o.awaits(submitChore))
@@ -183,10 +184,12 @@ func (o *offer) passUnsent() {
 	}
 }
 
-// A claimant is an offer that waits for the reply to its claim. That may wait for its sender's turn, and be overtaken by its row.
+// A claimant is an offer as the ledgerclient.Departer of its claim. That may wait for its sender's turn, and be overtaken by its row.
 type claimant offer
 
-func (c *claimant) Replied(*protocol.Reply) {
+func (c *claimant) Replied(*protocol.Reply) {}
+
+func (c *claimant) Departed() {
 	c.claiming = false
 	(*offer)(c).passUnsent()
 }
@@ -289,7 +292,7 @@ func (r *Receiver) signClaims() {
 			o.signature = &claims[i].Signature
 			r.home.Submit(r.now, o.party(), &claims[i], (*claimant)(o))
 		} else {
-			(*claimant)(o).Replied(nil)
+			(*claimant)(o).Departed() // It never will.
 		}
 	}
 	clear(offers)
@@ -302,7 +305,11 @@ type Sent = submit.Sent
 // WhenSent has sent notified with the round that sends the last of the answers given so far.
 // Of those that are withheld, it waits only for the offers named.
 func (r *Receiver) WhenSent(sent Sent, offers ...protocol.PaymentID) {
-	call := answers.NewCall(func(error) { r.submits.WhenSent(sent) })
+	call := answers.NewCall(func(error) {
+		if r.submits.WhenSent(sent); r.answering.ended {
+			r.out.WakeAt(r.now)
+		}
+	})
 	for _, id := range offers {
 		if o := r.offers[id]; o != nil && o.withheld() {
 			o.unsent = append(o.unsent, call.More())

@@ -1,15 +1,18 @@
 package receive
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/wallet/receive/submit"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
 
-// acceptAndWait accepts an offer by hand. What it returns ends a round, and reports whether the caller has been told by then that the answer has left.
+// acceptAndWait accepts an offer by hand. What it returns plays the rounds that are due at some time, and reports whether the caller has been told by then that the answer has left.
 func acceptAndWait(t *testing.T, c *counter, e protocol.Escrow) (told func(later time.Duration) bool) {
 	c.NeverAutoAccept = func(string) bool { return true }
 	c.Show(e)
@@ -19,14 +22,17 @@ func acceptAndWait(t *testing.T, c *counter, e protocol.Escrow) (told func(later
 	left := false
 	c.WhenSent(func() { left = true }, e.Terms.ID())
 	return func(later time.Duration) bool {
-		effects := c.Counter.Ready(clock.Add(later))
-		for _, e := range effects.Send {
-			c.Sent = append(c.Sent, e.Message)
-		}
-		for _, news := range effects.Notify {
-			if sent, ok := news.(Sent); ok {
-				sent()
+		for again := true; again && !left; {
+			effects := c.Counter.Ready(clock.Add(later))
+			for _, e := range effects.Send {
+				c.Sent = append(c.Sent, e.Message)
 			}
+			for _, news := range effects.Notify {
+				if sent, ok := news.(Sent); ok {
+					sent()
+				}
+			}
+			again = effects.Wake != 0 && effects.Wake <= clock.Add(later)
 		}
 		return left
 	}
@@ -53,21 +59,26 @@ func TestAnAcceptanceThatARationWithholdsIsNotSaidToHaveLeft(t *testing.T) {
 }
 
 // The claim takes its sender's turn at our ledger, and the answer's row another.
-func TestAUniversalAcceptanceIsSaidToHaveLeftOnlyOnceTheLedgerHasItsClaim(t *testing.T) {
+func TestAUniversalAcceptanceIsSaidToHaveLeftOnlyOnceItsClaimHas(t *testing.T) {
 	c := accepting(t)
-	e, _ := incoming("sender", 0)
+	e, invite := incoming("sender", 0)
 	e.Terms.Mode, e.Terms.Committee, e.Expiry = protocol.Universal, protocol.CommitteeID{}, e.Terms.Deadline.Add(time.Minute)
-	_, invite := incoming("sender", 0)
 	e.Route.Letters[0] = postboxOfB.Seal(e.Terms.Signer(), e.Terms.ID(), e.ID, &protocol.Invitation{Details: invite.Details})
 	told := acceptAndWait(t, c, e)
-	if told(0) {
-		t.Fatal("the caller is told before the ledger has answered")
+	for c.Home.Queued("busy") == 0 {
+		c.Home.DoFor(clock, ledgerclient.Party{Member: "busy"}, new(protocol.Claim), nil)
 	}
-	claims := requests[*protocol.Claim](c)
-	for tag := range claims {
+	ours := func(m *protocol.Claim) bool { return m.Escrow == e.ID }
+	left := func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(requests[*protocol.Claim](c))), ours)
+	}
+	if told(0) || left() {
+		t.Fatalf("with the window full, the claim has left (%v), or the caller is told so", left())
+	}
+	for tag := range requests[*protocol.Claim](c) {
 		c.Step(clock, "A/0", &protocol.Reply{Tag: tag})
 	}
-	if len(claims) != 1 || !told(0) {
-		t.Errorf("the ledger has answered %d claims, and the caller still waits", len(claims))
+	if !told(0) || !left() {
+		t.Errorf("with room in the window, the claim has left (%v), and the caller still waits", left())
 	}
 }
