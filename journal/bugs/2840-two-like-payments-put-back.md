@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a lost answer, and a restore by the guide
 - Found by: an independent trial
-- Tests: `TestEachOfTwoLikePaymentsThatARestorePutBackMustBeRead`
+- Tests: `TestNoReadLetsALikePaymentFollowThoseThatARestorePutBack`
 
 **How it showed.** After a backup, an application paid an instalment with no quote and read it. It paid an equal one, whose answer was lost. After the restore it read the first and repeated the second under a new signature, and paid 3,000 for 2,000.
 

@@ -3,7 +3,6 @@ package openpayments_test
 import (
 	"net/http"
 	"net/url"
-	"strconv"
 	"testing"
 	"time"
 
@@ -30,6 +29,10 @@ func (c app) payBill(grant answer, bill string, age time.Duration) (first answer
 
 func (c app) read(grant, payment answer) answer {
 	return c.call("GET", payment.at("id"), grant.at("access_token.value"), nil)
+}
+
+func (c app) listPayments(grant answer) {
+	c.call("GET", c.a+"/outgoing-payments?wallet-address="+url.QueryEscape(c.sender()), grant.at("access_token.value"), nil).want(200)
 }
 
 func TestTheSameBytesNameTheirPaymentThoughTheirTokenHasEnded(t *testing.T) {
@@ -72,15 +75,12 @@ func TestALikePaymentIsMadeOnceItsMakerKnowsOfTheFirst(t *testing.T) {
 	slow.Medium(t)
 	c := newApp(t)
 	grant, bill := c.spender(nil), c.bill(nil)
-	list := func(c app, grant answer) {
-		c.call("GET", c.a+"/outgoing-payments?wallet-address="+url.QueryEscape(c.sender()), grant.at("access_token.value"), nil).want(200)
-	}
 	pay := func(age time.Duration) answer { a, _ := c.payBill(grant, bill, age); return a }
 	first := pay(120).want(201)
 	stranger := c.as("A:8")
 	stranger.read(stranger.spender(nil), first).want(403)
 	pay(90).want(400, possibleRepeat)
-	list(c, grant)
+	c.read(grant, first).want(200)
 	second := pay(60).want(201)
 	pay(30).want(400, possibleRepeat, "error.details.id="+second.at("id"))
 	c.call("GET", second.at("id"), c.token(c.a, "quote", "create"), nil).want(403) // It may not read, but it has the URL.
@@ -89,6 +89,41 @@ func TestALikePaymentIsMadeOnceItsMakerKnowsOfTheFirst(t *testing.T) {
 		c.outcome(grant, made).want(200, "failed=false")
 	}
 	c.wantDebited(306)
+}
+
+// A page of recent payments lists them and reads each, while another part of the application repeats a request whose answer was lost.
+func TestARepeatPaysOnceThoughAListHasShownItsPayment(t *testing.T) {
+	slow.Medium(t)
+	c := newApp(t)
+	grant, bill := c.spender(nil), c.bill(nil)
+	pay := func(age time.Duration) answer { a, _ := c.payBill(grant, bill, age); return a }
+	first := pay(120).want(201)
+	same := "error.details.id=" + first.at("id")
+	c.listPayments(grant)
+	pay(90).want(400, possibleRepeat, same)
+	c.Restart("A/wallet", nil)
+	c.outcome(grant, first).want(200, "failed=false")
+	pay(60).want(400, possibleRepeat, same)
+	c.wantDebited(102)
+
+	body := object{"walletAddress": c.sender(), "incomingPayment": bill, "debitAmount": usd(102), "metadata": object{"instalment": 2}}
+	c.outcome(grant, c.call("POST", c.a+"/outgoing-payments", grant.at("access_token.value"), body).want(201)).want(200, "failed=false")
+	c.wantDebited(204)
+}
+
+func TestARepeatPaysOnceThoughARestoreHasForgottenAList(t *testing.T) {
+	slow.Medium(t)
+	c := newApp(t)
+	grant, bill := c.spender(nil), c.bill(nil)
+	first, _ := c.payBill(grant, bill, 60)
+	c.awaitReceived(bill, "100")
+	backup := c.Backup("A/0")
+	c.listPayments(grant)
+	c.restore("A", backup, nil)
+	grant = c.spender(nil)
+	c.patiently(func() answer { return c.read(grant, first) }).want(200)
+	c.patiently(func() answer { a, _ := c.payBill(grant, bill, 0); return a }).want(400, possibleRepeat, "error.details.id="+first.at("id"))
+	c.wantDebited(102)
 }
 
 func TestARepeatOfAPaymentThatOnlyABanksCoreHasKeptIsNotDebited(t *testing.T) {
@@ -127,29 +162,26 @@ func TestARepeatThatIsSignedAnewAfterARestorePaysOnce(t *testing.T) {
 	c.wantDebited(102)
 }
 
-func TestEachOfTwoLikePaymentsThatARestorePutBackMustBeRead(t *testing.T) {
+// The restore has lost any note that a list had shown their URLs.
+func TestNoReadLetsALikePaymentFollowThoseThatARestorePutBack(t *testing.T) {
 	slow.Medium(t)
-	for known := range 2 { // Whichever is put back last.
-		t.Run(strconv.Itoa(known), func(t *testing.T) {
-			c := newApp(t)
-			bill, backup := c.bill(nil), c.Backup("A/0")
-			grant := c.spender(nil)
-			pay := func(age time.Duration) answer {
-				return c.patiently(func() answer { a, _ := c.payBill(grant, bill, age); return a })
-			}
-			first := pay(60).want(201)
-			c.outcome(grant, first).want(200, "failed=false")
-			made := []answer{first, pay(30).want(201)}
-			c.awaitReceived(bill, "200")
-			c.restore("A", backup, nil)
-			grant = c.spender(nil)
-			c.patiently(func() answer { return c.read(grant, made[known]) }).want(410)
-			pay(0).want(400, possibleRepeat, "error.details.id="+made[1-known].at("id"))
-			c.wantDebited(204)
-			c.read(grant, made[1-known]).want(410)
-			pay(-30).want(201)
-		})
+	c := newApp(t)
+	bill, backup := c.bill(nil), c.Backup("A/0")
+	grant := c.spender(nil)
+	pay := func(age time.Duration) answer {
+		return c.patiently(func() answer { a, _ := c.payBill(grant, bill, age); return a })
 	}
+	first := pay(60).want(201)
+	c.outcome(grant, first).want(200, "failed=false")
+	made := []answer{first, pay(30).want(201)}
+	c.awaitReceived(bill, "200")
+	c.restore("A", backup, nil)
+	grant = c.spender(nil)
+	for i, lost := range made {
+		c.patiently(func() answer { return c.read(grant, lost) }).want(410)
+		pay(time.Duration(-30*i)).want(400, possibleRepeat)
+	}
+	c.wantDebited(204)
 }
 
 func TestAQuoteForABillsAmountKeepsItsFee(t *testing.T) {

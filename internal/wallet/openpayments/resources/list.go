@@ -78,7 +78,7 @@ func listFor[R any, P resource[R]](s *Server, r *call.Request, p *auth.Pass, k r
 		if s.checkSuspects(r.Context(), ids...) {
 			return listFor[R, P](s, r, p, k)
 		}
-		err = s.noteKnown(r.Context(), p.Grant.Client, ids...)
+		err = s.noteListed(r.Context(), ids)
 	}
 	page := call.Object{"hasNextPage": more, "hasPreviousPage": cursor != ""}
 	if !older {

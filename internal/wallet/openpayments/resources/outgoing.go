@@ -100,7 +100,7 @@ func (s *Server) getPayment(r *call.Request) (any, error) {
 		}
 		return p, err
 	})
-	return shown, cmp.Or(s.noteKnown(r.Context(), pass.Grant.Client, id), answer) // It has the ID, even if its grant lets it read nothing.
+	return shown, cmp.Or(s.noteRead(r.Context(), pass.Grant.Client, id), answer) // It has the ID, even if its grant lets it read nothing.
 }
 
 // errRecordLost must not be taken for a payment that was never made. Only a payment's maker has its ID, so it tells no stranger anything.
@@ -119,6 +119,7 @@ func (s *Server) notePaid(t *state.Tx, id string) {
 	t.Vital()
 	t.Put(PaidPrefix+MemoPrefix+id, call.Encode(nil))
 	s.noteUnread(t, id)
+	markListed(t, id) // Nothing says that it was not.
 }
 
 func (s *Server) listPayments(r *call.Request) (any, error) {

@@ -30,6 +30,9 @@ const (
 	repeatPrefix = "op/repeat/" // Then the stem of a request that was taken for its repeat.
 )
 
+// listed takes the place of the ID in an unread payment's row, once a list may have shown its URL.
+var listed = call.Encode("listed")
+
 // stemOf is secret, since a token is among what was signed.
 func stemOf(account string, signed auth.Signature) string {
 	return records.ID(account, signed.Created, records.Digest(signed.Base)[:customer.StemSize])
@@ -69,23 +72,50 @@ func isUnread(v state.View, id string) bool {
 	return found && like != ""
 }
 
-// noteKnown takes a client's next like request for another payment, since it has shown that it knows of some, or is being told.
-func (s *Server) noteKnown(ctx context.Context, client string, ids ...string) error {
-	settles := func(v state.View, id string) bool {
-		if !isUnread(v, id) {
-			return false
-		}
-		p, err := LoadPayment(v, id)
-		return err != nil || p.Client == client // Only its maker has the ID of one whose row is lost.
+// awaitsRead reports whether an unread payment's URL can have come only from an answer to its request, or to a repeat of that.
+// A restore may have lost the note that a list has shown it.
+func awaitsRead(v state.View, id string) bool {
+	like := unreadLike(id)
+	row, found := v.Get(like + id)
+	return found && like != "" && !row.Doubted && !bytes.Equal(row.Value, listed)
+}
+
+// markListed keeps a payment unread for good. Whoever reads it now may have its URL from a list, while another part of the client still repeats its request.
+func markListed(t *state.Tx, id string) {
+	if awaitsRead(t.View, id) {
+		row, _ := t.Get(unreadLike(id) + id)
+		t.Set(state.Row{Key: row.Key, Value: listed, Expires: row.Expires})
 	}
-	if view := s.rows.Peek(); !slices.ContainsFunc(ids, func(id string) bool { return settles(view, id) }) {
+}
+
+// noteListed must succeed before a list shows some payments.
+func (s *Server) noteListed(ctx context.Context, ids []string) error {
+	if view := s.rows.Peek(); !slices.ContainsFunc(ids, func(id string) bool { return awaitsRead(view, id) }) {
 		return nil
 	}
 	return s.rows.Do(ctx, func(t *state.Tx) error {
 		for _, id := range ids {
-			if settles(t.View, id) {
-				t.Delete(unreadLike(id) + id)
-			}
+			markListed(t, id)
+		}
+		return nil
+	})
+}
+
+// noteRead takes a client's next like request for another payment, if its read shows that it was answered.
+func (s *Server) noteRead(ctx context.Context, client, id string) error {
+	answered := func(v state.View) bool {
+		if !awaitsRead(v, id) {
+			return false
+		}
+		p, err := LoadPayment(v, id)
+		return err == nil && p.Client == client
+	}
+	if !answered(s.rows.Peek()) {
+		return nil
+	}
+	return s.rows.Do(ctx, func(t *state.Tx) error {
+		if answered(t.View) {
+			t.Delete(unreadLike(id) + id)
 		}
 		return nil
 	})
@@ -138,7 +168,7 @@ func (s *Server) alreadyMade(id string) error {
 func (s *Server) possibleRepeat(first string) error {
 	return &call.Problem{
 		Status: errLostAlike.Status, Code: errLostAlike.Code, Details: call.Object{"id": s.site.URL("outgoing-payments", first)},
-		Description: "this request has paid nothing, since it may repeat the like payment in details.id: if another is meant, read that one and sign anew, or give this one other metadata",
+		Description: "this request has paid nothing, since it may repeat the like payment in details.id: if another is meant, give this one other metadata",
 	}
 }
 
