@@ -261,7 +261,7 @@ func (s *Store) answered(t *protocol.Tenure, sequence uint64, refusal protocol.R
 	view.now, q.tenure, q.sent = t.Now, *t, false
 	q.groups = slices.Delete(q.groups, 0, 1)
 	s.committed.Store(&view)
-	s.due.Store(len(q.groups) > 0)
+	s.due.Store(len(q.groups) > 0 || len(s.fetches) > 0)
 	s.mu.Unlock()
 	settle(nil, g.turns, g.checks)
 	settle(refusal, fallen...)
