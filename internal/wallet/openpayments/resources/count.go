@@ -3,6 +3,7 @@ package resources
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,7 +52,9 @@ func (s *Server) Begin(ctx context.Context) error {
 		return nil
 	}
 	present, err := s.wallet.Present(ctx)
-	if err == nil && suspect && !place.Behind {
+	if err == nil && !begun && s.rows.Peek().Restored() {
+		present, err = s.beforeReconciling(ctx, present)
+	} else if err == nil && suspect && !place.Behind {
 		present = min(place.Cursor, present)
 	} else if err == nil && place.Behind {
 		if err = s.catchUp(ctx, place.Cursor, present); err == nil {
@@ -62,6 +65,17 @@ func (s *Server) Begin(ctx context.Context) error {
 		return err
 	}
 	return s.savePlace(ctx, present)
+}
+
+// beforeReconciling is where counting starts if a restore may have lost the Place. Payments may have been put back already.
+func (s *Server) beforeReconciling(ctx context.Context, present uint64) (uint64, error) {
+	eras, err := s.wallet.Eras(ctx)
+	for _, era := range slices.Backward(eras) {
+		if era.Restored() {
+			return min(era.Kept.Cursor, present), nil
+		}
+	}
+	return present, err
 }
 
 func (s *Server) catchUp(ctx context.Context, from, present uint64) error {

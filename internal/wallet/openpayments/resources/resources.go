@@ -23,6 +23,7 @@ import (
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/openpayments/site"
 	"example.com/relay/internal/wallet/state"
+	"example.com/relay/protocol"
 )
 
 // A Wallet is what this package needs of one. A refusal is a *client.Error;
@@ -36,6 +37,8 @@ type Wallet interface {
 	Answer(ctx context.Context, answers []Answer) ([]*client.Error, error)
 	// Present is the cursor up to which the wallet has told of what has ended.
 	Present(ctx context.Context) (uint64, error)
+	// Eras is the ledger's lineage.
+	Eras(ctx context.Context) (protocol.Lineage, error)
 	// Reopened is a cursor beyond all that a restored ledger had put back when it opened. It is unavailable until then.
 	Reopened(ctx context.Context) (uint64, error)
 	// Arrears says what a restored ledger may yet put back.
