@@ -28,6 +28,11 @@ func TestACommitteeOfOneDoesNotStartWithoutTheEndOfItsLog(t *testing.T) {
 	})
 }
 
+func TestACommitteeOfOneDoesNotStartWithItsLogCutShortOrEmpty(t *testing.T) {
+	wantNoStartAlone(t, ".log", func(data []byte) []byte { return data[:len(data)/2] })
+	wantNoStartAlone(t, ".log", func([]byte) []byte { return nil })
+}
+
 // wantNoStartAlone damages the files of the store whose names begin or end in some way.
 func wantNoStartAlone(t *testing.T, kind string, damage func([]byte) []byte) {
 	c := newCluster(t, 1)

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -70,14 +71,35 @@ func alonePath(c *config.Node, w node.World) string {
 	return w.Disk.PathJoin(c.Resolve(c.Data), aloneMark)
 }
 
-func run(parent context.Context, c *config.Node, w node.World, dir string) error {
+// windDown is how long a notary whose store has failed waits for its own parts to end.
+const windDown = 10 * time.Second
+
+// run does not count on a failed store to let go of its callers. Pebble panics at a failed write with
+// a lock held, which later writes and Close wait for. It also stalls writes for a flush that can never succeed.
+func run(ctx context.Context, c *config.Node, w node.World, dir string) error {
+	failed, ended := make(chan error, 1), make(chan error, 1)
+	go func() { ended <- serve(ctx, c, w, dir, failed) }()
+	select {
+	case err := <-ended:
+		return err
+	case cause := <-failed:
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(windDown):
+			return fmt.Errorf("%v, and its store does not close", cause) // Not wrapped: a store that is still open must not be set aside.
+		}
+	}
+}
+
+func serve(parent context.Context, c *config.Node, w node.World, dir string, failed chan<- error) error {
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
 	archive, err := objects.OpenArchive(ctx, c, w.Disk)
 	if err != nil {
 		return err
 	}
-	disk, err := store.Open(w.Disk, dir, stop)
+	disk, err := store.Open(w.Disk, dir, func(err error) { stop(err); failed <- err })
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", dir, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -141,6 +142,37 @@ func TestAFailedSyncStopsTheNode(t *testing.T) {
 	}
 	c.pay()
 }
+
+func TestAFailedWriteStopsTheNodeThoughItsStoreNeverCloses(t *testing.T) {
+	slow.Medium(t)
+	c := newCluster(t, 1)
+	var broken, failed atomic.Bool
+	c.disks[0] = stuckDisk{errorfs.Wrap(c.disks[0], errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if broken.Load() && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".log") {
+			failed.Store(true)
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), t.Context()}
+	w, settings, ended := node.Real(), c.config("n0"), make(chan error, 1)
+	w.Disk, settings.Data = c.disks[0], c.dirs[0]
+	go func() { ended <- notary.Run(t.Context(), settings, w) }()
+	c.found()
+	broken.Store(true)
+	c.until("the node to stop", func() { c.send(c.submit(c.terms(in(time.Hour)), true), 0) }, func() bool { return len(ended) > 0 })
+	if err := <-ended; !failed.Load() || err == nil || !strings.Contains(err.Error(), "the disk failed") {
+		t.Errorf("it stopped with %v", err)
+	}
+}
+
+// A stuckDisk holds up Pebble's Close for good, as its own lock does if two writes meet the failure.
+type stuckDisk struct {
+	vfs.FS
+	until context.Context
+}
+
+func (d stuckDisk) Lock(string) (io.Closer, error) { return d, nil }
+func (d stuckDisk) Close() error                   { <-d.until.Done(); return nil }
 
 func TestASyncThatFailsAsTheNodeStopsIsReported(t *testing.T) {
 	slow.Medium(t)

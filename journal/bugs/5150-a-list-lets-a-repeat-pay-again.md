@@ -17,4 +17,4 @@ A restore may lose such a mark, so no read counts for a payment from before it, 
 
 **Cost.** An application that lists an unread payment, and then means an identical one, must vary `metadata` or use a quote. Such a payment keeps its extra row, and stays off the shelf, for 30 days, as one that is never read does.
 
-**Why it was missed.** A test and the guide both pinned the rule as intended. The simulator, `lab/life` and `lab/check` make no Open Payments calls, and to the audit these are two keys that each paid once.
+**Why it was missed.** A test and the guide both pinned the rule as intended. The simulator and `lab/life` make no Open Payments calls, `lab/check` makes none without a quote, and to the audit these are two keys that each paid once.
