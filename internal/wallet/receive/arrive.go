@@ -26,7 +26,7 @@ func (r *Receiver) invited(from *market.Peer, m *protocol.Invite) {
 		r.answerInvite(from, m, protocol.TooLittleTime)
 	case !r.rebuilt || r.home.Stuck(r.now):
 		r.answerInvite(from, m, protocol.LedgerSlow)
-	case origin.backlogged(m.Terms.Committee, sender):
+	case origin.backlogged(m.Terms.Committee, sender), !r.room.welcomes(&m.Terms, from.Name, sender):
 		r.answerInvite(from, m, protocol.Unavailable)
 	case r.home.Knows(m.Details.Receiver.Account):
 		r.answerInvite(from, m, protocol.OK)
@@ -176,6 +176,7 @@ func (r *Receiver) arrived(o *offer) {
 	o.escrow.Route.Letters, o.escrow.Note = nil, nil
 	o.repeat = r.seen.again(o.id)
 	r.put(o)
+	r.room.place(o)
 	r.awaitOffer(o)
 	if !o.terms().NeedsConsents() {
 		r.completed(o)

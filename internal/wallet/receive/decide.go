@@ -89,6 +89,8 @@ func (r *Receiver) Decide(id protocol.PaymentID, receiver string, accept bool) *
 		return customer.Refuse(protocol.Unavailable, "the wallet is still waiting for the bank's core to agree to this payment")
 	case accept && o.tooLateToClaim(r.now, r.home.Ledger):
 		return customer.Refuse(protocol.TooLittleTime, "the escrow would expire before the signature reached it")
+	case accept && !r.secure(o):
+		return customer.Refuse(protocol.Unavailable, "the notaries have no room for another acceptance, so the offer is not accepted: try again shortly")
 	default:
 		r.decide(o, answerOf(accept), protocol.Declined)
 	}
@@ -135,6 +137,8 @@ func (r *Receiver) answerAgain(o *offer) bool {
 func (r *Receiver) decide(o *offer, a answer, orElse protocol.Refusal) {
 	if a != accepted {
 		r.out.Send(o.origin(), &protocol.Progress{Payment: o.id, Refusal: orElse})
+	} else {
+		r.room.charge(o)
 	}
 	if o.answer, o.answered = a, r.now; o.stage != forestalled {
 		r.enter(o, answered)
@@ -169,10 +173,10 @@ func (r *Receiver) submitInTurn(o *offer) {
 	o.unsent = nil
 }
 
-// submit puts the receiver's answer in the next batch for its committee.
+// submit puts the receiver's answer in the next batch for its committee. An acceptance had its ration before it was given.
 func (r *Receiver) submit(o *offer) {
 	wait, longest := submitAgain<<2, submitAtLeast
-	if o.submits > 0 || r.submits.TakeRation(o.terms().Committee, o.origin(), o.sender()) {
+	if o.submits > 0 || o.answer == accepted || r.submits.TakeRation(o.terms().Committee, o.origin(), o.sender()) {
 		m := o.response(o.answer == accepted, r.home.Ledger.ID)
 		r.submits.Add(r.now, &m, o.repeat || o.submits > 0 || o.rescue.Load() == rescued)
 		if left := o.terms().Deadline.Sub(r.now); o.submits < lastChances && left > 2*submitSoonest {

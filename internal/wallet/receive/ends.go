@@ -80,6 +80,7 @@ func (r *Receiver) drop(o *offer, next stage, why error) {
 		r.releaseStart(o)
 	}
 	r.remove(o)
+	r.room.free(o)
 	r.answers.End(&o.saving, why)
 	if o.overdue {
 		r.origins.of(o.origin()).countOverdue(o, -1)

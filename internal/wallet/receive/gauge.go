@@ -11,7 +11,7 @@ type Gauge struct {
 func (r *Receiver) Serving(serving bool) {
 	r.shared.Lock()
 	defer r.shared.Unlock()
-	if r.shared.config = nil; serving && !r.submits.Rationed() { // The core decides who has a ration.
+	if r.shared.config = nil; serving && !r.submits.Rationed() && r.room.roomy() { // The core decides who has a ration, or the last of the room.
 		r.shared.config = r.config
 	}
 }

@@ -97,6 +97,7 @@ type offer struct {
 	filing
 	showing
 	submitting
+	berth  berth
 	saving answers.Entry
 	rescue atomic.Uint32
 	// signature is the one with which we have claimed a universal offer.

@@ -141,6 +141,8 @@ func (r *Receiver) answerUnasked(o *offer) {
 	case o.tooLateToClaim(r.now, r.home.Ledger): // The receiver may still decline.
 		r.enter(o, unshown)
 		o.unasked, r.display.due = false, append(r.display.due, o)
+	case !r.secure(o):
+		r.awaitRoom(o)
 	default:
 		r.decide(o, accepted, protocol.OK)
 	}

@@ -164,6 +164,8 @@ func (r *Receiver) remind(o *offer) {
 			r.submitAgain(o)
 		} else if o.nameAgain {
 			r.checkName(o)
+		} else if o.stage == unasked {
+			r.inTurn(o, unaskedChore)
 		}
 	}
 }

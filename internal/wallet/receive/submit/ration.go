@@ -13,7 +13,7 @@ import (
 )
 
 // A committee whose disks are at their floor takes up only so many more of a wallet's answers, and cannot tell
-// whose they are. So we divide them among origins and their senders, and withhold the answers of those that have had their part.
+// whose they are. So we divide them among origins and their senders, and give no answer for those that have had their part.
 
 const (
 	RationLasts = 5 * time.Second // Notaries repeat their word for as long as it holds.
