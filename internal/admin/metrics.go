@@ -131,6 +131,9 @@ func (m *sheet) notary(s *notary.Status) {
 		m.flag("notary_lost_key", "Whether a member's key is revoked, and no successor runs yet.", seat.LostKey, "committee", id)
 		m.counter("notary_verdicts", "Verdicts counted.", seat.Executed, "committee", id, "verdict", "execute")
 		m.counter("notary_verdicts", "Verdicts counted.", seat.Aborted, "committee", id, "verdict", "abort")
+		const dropped = "Answers and questions that it has ignored, since their callers were beyond a limit."
+		m.counter("notary_dropped", dropped, seat.DroppedAnswers, "committee", id, "kind", "answer")
+		m.counter("notary_dropped", dropped, seat.DroppedQuestions, "committee", id, "kind", "question")
 		if !seat.Charter.IsZero() && !seat.Idle {
 			m.gauge("notary_charter_seconds", "When the committee's charter runs out, unless it is idle.", float64(seat.Charter.Unix()), "committee", id)
 		}

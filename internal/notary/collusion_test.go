@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary/ballot"
+	"example.com/relay/internal/notary/committee/observe"
 	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/lab/testkit/memstore"
 	"example.com/relay/lab/testkit/slow"
@@ -151,8 +152,10 @@ func TestSealsThatNeverReachTheLogKeepTheirRoom(t *testing.T) {
 	slow.Heavy(t)
 	l := newLiar(newModel(t, 4))
 	l.stalled = true
-	for range 80 {
+	sealed := 0
+	for range observe.AcceptanceRoom/1000 + 10 {
 		l.invent(true, "n1", "n2", "n3")
+		sealed += len(l.seals) * protocol.MaxAnswers
 		for _, seal := range l.seals {
 			for _, name := range l.names[1:] {
 				l.send("n0", name, seal)
@@ -161,8 +164,11 @@ func TestSealsThatNeverReachTheLogKeepTheirRoom(t *testing.T) {
 		l.seals = nil
 		l.run(time.Second)
 	}
-	if held := l.members[1].core.Status().Seats[0].Payments; held < 32_000 || held > 34_000 {
-		t.Errorf("n1 holds %d payments, and the liar has room for 32,768", held)
+	if seat := l.members[1].core.Status().Seats[0]; seat.Payments != observe.AcceptanceRoom || seat.DroppedAnswers == 0 {
+		t.Errorf("the liar has room for %d payments, and n1 says %+v", observe.AcceptanceRoom, seat)
+	}
+	if sealed < 32_000 || sealed > 34_000 { // The rest of its room is for what its wallet still has open.
+		t.Errorf("about %d were sealed, where 32,768 may be", sealed)
 	}
 	l.stalled = false
 	if honest := l.terms(l.now); !l.decidedWithin(time.Second, "ledger", ask(honest), honest) {

@@ -1,6 +1,9 @@
 package notary
 
 import (
+	"log/slog"
+	"time"
+
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/notary/committee/batch"
@@ -75,6 +78,22 @@ func (n *Notary) mayAsk(caller string) bool {
 		return true
 	}
 	return n.allow(caller, oddCost)
+}
+
+// dropsEvery is the least time between two warnings of one seat.
+const dropsEvery = 10 * time.Second
+
+// drops is how many answers a seat had dropped when it last warned of that.
+type drops struct {
+	told uint64
+	next protocol.Instant
+}
+
+func (s *seat) warnOfDrops() {
+	if dropped := s.observer.Dropped.Answers; dropped > s.drops.told && s.clock >= s.drops.next {
+		slog.Warn("answers were ignored, since their senders were beyond a limit", "committee", s.id, "answers", dropped-s.drops.told)
+		s.drops = drops{dropped, s.clock.Add(dropsEvery)}
+	}
 }
 
 // mayOffer charges another member for putting its entry in line. A batch that this member has had already costs it little to count.

@@ -199,6 +199,8 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	case *protocol.Submit:
 		if s := n.seat(m.Committee); s != nil && n.maySubmit(from, len(m.Lines)) {
 			s.submit(from, m)
+		} else if s != nil {
+			s.observer.Dropped.Answers += uint64(len(m.Lines))
 		}
 	case *protocol.Votes:
 		n.pass(m.Committee, from, m)
@@ -247,7 +249,7 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 		n.weighBacklog()
 		n.inUse = slices.ContainsFunc(n.seats, func(s *seat) bool { return s.charter.Until > n.now && !s.unused() })
 		for _, s := range slices.Backward(n.seats) { // It may remove that one.
-			if s.watchEnd() {
+			if s.warnOfDrops(); s.watchEnd() {
 				n.retire(s.charter)
 			}
 		}
@@ -307,8 +309,14 @@ func (n *Notary) ask(from string, m *protocol.Ask) {
 	if m.Bulk {
 		by.Lane = observe.Bulk
 	}
-	for i := 0; i < len(payments) && n.mayAsk(from); i++ {
-		if s := n.seatFor(&payments[i]); s != nil {
+	allowed := true
+	for i := range payments {
+		allowed = allowed && n.mayAsk(from)
+		if !allowed {
+			if s := n.seat(payments[i].Committee); s != nil {
+				s.observer.Dropped.Questions++
+			}
+		} else if s := n.seatFor(&payments[i]); s != nil {
 			s.ask(by, &payments[i])
 		} else if n.keeper != nil && payments[i].Valid() {
 			n.keeper.Ask(from, &payments[i], n.retired.ids[payments[i].Committee])

@@ -56,6 +56,7 @@ type seat struct {
 	executed, aborted uint64 // Verdicts counted in this life.
 	answers           pace   // From wallets whose ledgers vouch for them.
 	executions        pace
+	drops             drops
 
 	filling
 	rejoining

@@ -176,6 +176,23 @@ func TestAWalletIsToldWhatIsLeftOfItsRation(t *testing.T) {
 	}
 }
 
+func TestQuestionsCannotSpendTheRationThatAWalletWasToldOf(t *testing.T) {
+	c := newShortCommittee(t, 0, 1)
+	c.addLedger("Y", 1)
+	for _, ledger := range []string{"X0", "Y0", "ledger"} {
+		c.decides(ledger, c.lapses(ration), c.names...)
+	}
+	accepted := c.acceptAll(ration/2, protocol.MaxAnswers, c.now.Add(time.Second))
+	c.pass(4 * time.Second)
+	if unpaid := slices.DeleteFunc(accepted, func(p protocol.Terms) bool { return c.verdicts[p.ID()] }); len(unpaid) > 0 {
+		t.Errorf("%d of the wallet's share of %d were not executed", len(unpaid), ration/2)
+	}
+	c.acceptAll(ration, protocol.MaxAnswers, c.now.Add(time.Second))
+	if c.pass(time.Second); c.members[2].core.Status().Seats[0].DroppedAnswers < ration/2 {
+		t.Errorf("a wallet that ignores its share is not held to it: %+v", c.members[2].core.Status().Seats[0])
+	}
+}
+
 // Any replica may be the next to lead, and would otherwise ask about all the dust before it was told.
 func TestEveryReplicaIsToldOfTheRationEvenWithNoLeader(t *testing.T) {
 	c := newShortCommittee(t, 0, 1)

@@ -42,6 +42,10 @@ type SeatStatus struct {
 	Payments  int                  `json:"payments"` // Undecided, or decided a moment ago.
 	Executed  uint64               `json:"executed"`
 	Aborted   uint64               `json:"aborted"`
+
+	// What it has ignored for want of room, ration or its caller's allowance. Repeats count too.
+	DroppedAnswers   uint64 `json:"dropped_answers,omitempty"`
+	DroppedQuestions uint64 `json:"dropped_questions,omitempty"`
 }
 
 // Status takes time in proportion to the seats.
@@ -56,6 +60,7 @@ func (n *Notary) Status() Status {
 			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.lags() == nil, Unfilled: s.unfilled,
 			Halted: s.fork.halted, Forked: s.dissenters(), LostKey: n.awaitsSuccessor(s), Idle: s.idle(), Deserted: s.deserted() && !s.frozen,
 			Height: s.count.Height, Payments: s.observer.Len(), Executed: s.executed, Aborted: s.aborted,
+			DroppedAnswers: s.observer.Dropped.Answers, DroppedQuestions: s.observer.Dropped.Questions,
 		}
 		if s.winding != nil {
 			seat.WoundUp, seat.Locked = true, s.winding.Locked()

@@ -56,7 +56,7 @@ func (s *seat) promise(b *observe.Batch) bool {
 	if b.Gather && b.News { // Whether or not it votes, since it may be the one honest member on duty.
 		s.relay.Watch(s.clock, b.Sheet, b.Carrier, b.Decided)
 	}
-	if b.Votable() && s.publisher.MayPromise(b.From, len(b.Payments)) {
+	if b.Votable() && s.observer.MayVote(b.From) && s.publisher.MayPromise(b.From, len(b.Payments)) {
 		s.observer.Promise(b)
 		s.route()
 		return true

@@ -29,6 +29,7 @@ type Batch struct {
 	unchecked   int
 	signed      protocol.Check   // The receiver's signature.
 	berth       *berth           // That of its latest new payment.
+	lastWeight  uint8            // Of the answer for which that was found, while the batch is being read.
 	sources     []Source         // Its caller alone, for payments to share.
 	at          protocol.Instant // When it reached the notary.
 	queued      protocol.Instant // When it was put in line.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node/warm"
 	"example.com/relay/internal/notary/committee/batch"
@@ -25,7 +26,7 @@ const (
 	answersPerCheck = 16
 	// turnAnswers is the most of a batch that are checked in one turn.
 	turnAnswers = 32
-	// maxUnchecked bounds the checks that wait for one caller.
+	// maxUnchecked bounds the checks that wait for one caller, but for its overflow.
 	maxUnchecked = 1 << 15
 	// ForgeryCost is charged for a false signature, which spoils the batch that it is checked in.
 	ForgeryCost = 20
@@ -36,6 +37,8 @@ const (
 // checking is the part of an observer that checks submissions.
 type checking struct {
 	unchecked flow.Queue[checkable] // By caller.
+	// overflow counts each wallet's first and timely acceptances that wait beyond maxUnchecked, by their weights.
+	overflow flow.Room
 	// timely holds the answers that came by their deadlines and are not yet checked: a list for each prefix of an ID, with one of a payment from each caller.
 	timely  map[uint64]*Submission
 	pressed bool     // A deadline waits for a check, which does not wait for the next round.
@@ -45,16 +48,18 @@ type checking struct {
 
 // A Submission is one answer in a Submit.
 type Submission struct {
-	batch    *Batch
-	extra    *extra           // Nil unless it has consents, or its batch is not kept.
-	payment  *Payment         // Once it is found genuine.
-	next     *Submission      // In its list of timely ones.
-	absent   protocol.Instant // When the archive was last found not to have the payment, on the clock.
-	promoted int32            // How many of its payment's sources it also queues under.
-	line     uint8
-	taken    bool // For checking.
-	setAside bool // It has been put in its caller's bulk lane.
-	credited bool // Its wallet paid for it with its ledger's word.
+	batch     *Batch
+	extra     *extra           // Nil unless it has consents, or its batch is not kept.
+	payment   *Payment         // Once it is found genuine.
+	next      *Submission      // In its list of timely ones.
+	absent    protocol.Instant // When the archive was last found not to have the payment, on the clock.
+	promoted  int32            // How many of its payment's sources it also queues under.
+	line      uint8
+	weight    uint8 // Zero unless it is a wallet's acceptance.
+	overflows bool  // It waits beyond maxUnchecked.
+	taken     bool  // For checking.
+	setAside  bool  // It has been put in its caller's bulk lane.
+	credited  bool  // Its wallet paid for it with its ledger's word.
 }
 
 type extra struct {
@@ -171,18 +176,26 @@ func (o *Observer) Submit(now Time, from string, m *protocol.Submit, fast bool) 
 	o.member.Rounds.submitted(now.Steady, len(m.Lines))
 	b.Answers, b.audiences = batch.Of(m), new(o.member.Ledgers.Known(m))
 	b.signed = b.Answers.Check() // Only the root that the member has computed itself is ever checked, or voted for.
-	roomy, waiting, given, unsound := o.hasRoom(b.sources[0]), o.unchecked.Cost(from), m.Given, false
-	for i := 0; i < len(m.Lines) && waiting < maxUnchecked; i++ {
+	wallet, waiting, given, unsound := o.member.Ledgers.Network.Is(from, config.Wallet), o.unchecked.Cost(from), m.Given, false
+	for i := range m.Lines {
+		crowded := waiting >= maxUnchecked
+		if crowded && o.overflowLeft(from) <= 0 {
+			o.Dropped.Answers += uint64(len(m.Lines) - i)
+			break
+		}
 		o.payments.expect(warm.Next(b.Answers.Verdicts(), i), false)
 		var consents []protocol.Consent
 		if len(given) > 0 && given[0].Line == i {
 			consents, given = given[0].Consents, given[1:]
 		}
 		n := len(b.Submissions)
-		b.Submissions = append(b.Submissions, Submission{batch: b, line: uint8(i)})
+		b.Submissions = append(b.Submissions, Submission{batch: b, line: uint8(i), overflows: crowded})
 		sub := &b.Submissions[n]
 		sound := o.read(now, sub, m, consents)
-		if unsound = unsound || !sound; sound && o.admit(now, sub, roomy) {
+		if wallet && m.Lines[i].Accept {
+			sub.weight = uint8(protocol.WeightOfAcceptance(sub.consents()))
+		}
+		if unsound = unsound || !sound; sound && o.admit(now, sub) {
 			waiting += 1 + len(sub.checks())
 		} else {
 			*sub, b.Submissions = Submission{}, b.Submissions[:n]
@@ -239,18 +252,36 @@ func (o *Observer) read(now Time, sub *Submission, m *protocol.Submit, consents 
 }
 
 // admit reports whether an answer may wait in line. It may not if its caller has one there already, or no room for its payment.
-func (o *Observer) admit(now Time, sub *Submission, roomy bool) bool {
+func (o *Observer) admit(now Time, sub *Submission) bool {
+	b := sub.batch
 	for other := range o.timelyFor(sub.id()) {
-		if other.batch.From == sub.batch.From {
+		if other.batch.From == b.From {
 			return false
 		}
 	}
-	// A repeat for a payment that is long decided needs no check, and must not use up its wallet's credit.
-	if o.payments.get(sub.id()) == nil && (!roomy || o.answerFromArchive(now, sub)) {
+	p := o.payments.get(sub.id())
+	if sub.overflows && (sub.weight == 0 || b.at > sub.deadline() || p != nil && p.stage != Waiting) || p == nil && !o.fits(sub) {
+		o.Dropped.Answers++
 		return false
+	}
+	// A repeat for a payment that is long decided needs no check, and must not use up its wallet's credit.
+	if p == nil && o.answerFromArchive(now, sub) {
+		return false
+	}
+	if sub.overflows {
+		o.overflow.Take(b.From, int(sub.weight))
 	}
 	o.enlist(sub)
 	return true
+}
+
+// fits reports whether there is room for an answer's payment. It looks once for a batch's answers that are alike.
+func (o *Observer) fits(sub *Submission) bool {
+	b := sub.batch
+	if b.berth == nil || sub.weight != b.lastWeight {
+		b.berth, b.lastWeight = o.berthFor(b.sources[0], int(sub.weight), b.berth), sub.weight
+	}
+	return b.berth != nil
 }
 
 // timelyFor yields a payment's answers that came by its deadline, and are not yet checked.
@@ -471,7 +502,9 @@ func (o *Observer) conclude(now Time, q *inquiry) (batches []*Batch) {
 		b, signed := p.batch, valid[0]
 		valid = valid[1:]
 		for _, sub := range p.submissions {
-			o.dismiss(sub)
+			if o.dismiss(sub); sub.overflows {
+				o.overflow.Free(b.From, int(sub.weight))
+			}
 			if signed && !slices.Contains(valid[:len(sub.checks())], false) {
 				o.accept(now, sub)
 			} else {

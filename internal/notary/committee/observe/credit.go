@@ -50,9 +50,13 @@ func (c *Credit) Grant(sender string, m *protocol.Arrivals) {
 }
 
 // Granted reports whether a caller is a wallet that has some of its ledger's word left.
-func (c *Credit) Granted(name string) bool {
-	caller := c.Network.Member(name)
-	return caller != nil && caller.Role == config.Wallet && c.byLedger[caller.Ledger] > 0
+func (c *Credit) Granted(name string) bool { return c.left(name) > 0 }
+
+func (c *Credit) left(name string) int {
+	if caller := c.Network.Member(name); caller != nil && caller.Role == config.Wallet {
+		return c.byLedger[caller.Ledger]
+	}
+	return 0
 }
 
 // A purse is what one caller can pay with at one instant.

@@ -19,7 +19,9 @@ const gatherMargin = 450 * time.Millisecond
 func (o *Observer) Ask(now Time, by Source, terms *protocol.Terms) {
 	id, from := terms.ID(), by.Name
 	p := o.payments.get(id)
-	if count := o.member.Count; p == nil && o.hasRoom(by) && (count.Sealed == 0 || terms.Deadline > count.Sealed) {
+	if count := o.member.Count; p == nil && !o.hasRoom(by) {
+		o.Dropped.Questions++
+	} else if p == nil && (count.Sealed == 0 || terms.Deadline > count.Sealed) {
 		if verdict, decided := o.member.Desk.LookUp(now.Steady, from, id, terms.Deadline); decided {
 			o.member.Desk.Order(verdict, from)
 		} else if terms.Deadline.Sub(now.Wall) <= askEarly && !count.IsClosed(terms.Deadline) {
@@ -64,7 +66,7 @@ func (o *Observer) announcesTo(p *Payment, caller string) bool {
 
 // await tracks a payment. Unless a Submit comes, it lapses at its deadline.
 func (o *Observer) await(now Time, by Source, id protocol.PaymentID, terms tally.Observation) *Payment {
-	p := o.track(by, id, terms.Deadline, nil)
+	p := o.track(by, id, terms.Deadline, 0, nil)
 	if p == nil {
 		return nil
 	}
@@ -94,8 +96,10 @@ func (o *Observer) accept(now Time, sub *Submission) {
 	b, by := sub.batch, sub.batch.sources[0]
 	p, answer, fresh := o.payments.get(sub.id()), sub.answer(), false
 	if p == nil && !o.answerFromArchive(now, sub) {
-		if p = o.track(by, sub.id(), answer.Deadline, b.berth); p != nil {
+		if p = o.track(by, sub.id(), answer.Deadline, int(sub.weight), b.berth); p != nil {
 			fresh, b.berth = true, p.berth
+		} else {
+			o.Dropped.Answers++
 		}
 	}
 	if p == nil {

@@ -6,6 +6,7 @@
 package observe
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ const (
 	// askEarly is how long before its deadline a question starts a payment off.
 	// It allows for the asker's clock.
 	askEarly = 2 * time.Second
-	// maxPayments bounds the payments in memory. The rooms bound all but those that are filed.
+	// maxPayments bounds the payments in memory, but for acceptances. The rooms bound all but those that are filed.
 	maxPayments  = 1 << 19
 	longestTimer = 5 * time.Second
 	// linger keeps a decided payment in memory for the messages that are still on their way.
@@ -61,12 +62,15 @@ type Member struct {
 
 // An Observer is one seat's.
 type Observer struct {
+	Dropped Dropped // Its seat adds what never gets this far.
+
 	member Member
 	events []Event
 
 	payments  table
 	undecided flow.Room               // Those without a verdict, by the caller that started them.
 	kept      flow.Room               // Those of wallets that found no room there. It only counts them.
+	accepted  flow.Room               // Those that wallets have accepted, which are in neither. It only counts them too.
 	owed      int                     // Those that are observed, and have no verdict.
 	unsaved   []*Payment              // Observed, but not yet written.
 	looked    int                     // How many of those Hold has seen.
@@ -170,17 +174,18 @@ func (o *Observer) wakeAt(now Time, t protocol.Instant) {
 }
 
 // track returns a new payment, or nil if there is no room. One that comes from the log has no caller, and always
-// has room, since the count bounds those. Last is the berth of the caller's last one, if that is to hand.
-func (o *Observer) track(by Source, id protocol.PaymentID, deadline protocol.Instant, last *berth) *Payment {
+// has room, since the count bounds those. The weight and last are as for berthFor.
+func (o *Observer) track(by Source, id protocol.PaymentID, deadline protocol.Instant, weight int, last *berth) *Payment {
 	var b *berth
 	if by.Name != "" {
-		if b = o.berthFor(by, last); b == nil || o.payments.used >= maxPayments {
+		if b = o.berthFor(by, weight, last); b == nil {
 			return nil
 		}
-		b.room.Take(b.holder, 1)
+		b.room.Take(b.holder, b.size)
 	}
 	if o.rationed {
-		o.member.Ration.used.Take(o.holder(by.Name), 1)
+		ration, holder := o.member.Ration, o.holder(by.Name)
+		cmp.Or(ration.source(holder, weight > 0), &ration.used).Take(holder, 1)
 	}
 	p := &Payment{id: id, deadline: deadline, berth: b}
 	o.payments.add(p)

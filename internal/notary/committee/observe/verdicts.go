@@ -19,7 +19,7 @@ func (o *Observer) File(now Time, page *archive.Page, sheet *deliver.Sheet) (new
 		o.payments.expect(warm.Next(page.Verdicts(), i), true)
 		p := o.payments.get(v.Payment)
 		if p == nil {
-			p = o.track(Source{}, v.Payment, deadlines[i], nil)
+			p = o.track(Source{}, v.Payment, deadlines[i], 0, nil)
 		}
 		rows, filed[i], news = o.file(rows, p), p, news || !p.verdict.Known()
 		o.Settle(p, sheet.At(i))
@@ -32,7 +32,7 @@ func (o *Observer) File(now Time, page *archive.Page, sheet *deliver.Sheet) (new
 // file notes that the log has a payment's verdict, and adds any change that drops its observation.
 func (o *Observer) file(changes []store.Change, p *Payment) []store.Change {
 	if b := p.berth; b != nil { // Not at the seal, which a faulty carrier can keep from the log.
-		b.room.Free(b.holder, 1)
+		b.room.Free(b.holder, b.size)
 	}
 	if row := p.bundle; row != nil {
 		if row.left--; row.left == 0 {
