@@ -89,7 +89,7 @@ func startEngine(l *Log) (*engine, error) {
 		application{engine: e}, &mempool.NopMempool{}, evidence, blocks)
 	e.state = consensus.NewState(e.config, state, executor, blocks, e, evidence)
 	e.timer = consensus.NewTimeoutTicker()
-	e.state.SetTimeoutTicker(lasting{e.timer})
+	e.state.SetTimeoutTicker(steadied(lasting{e.timer}, e.timer.ScheduleTimeout))
 	e.state.SetLogger(logger{cmtlog.NewNopLogger(), l})
 
 	// The engine insists on an event bus. One that has stopped drops events at no cost.
