@@ -2,6 +2,7 @@
 
 - State: open
 - Class: E
+- Family: tools
 - Takes: plain use of `relay desk transfer`, or of a treasury account's sweep
 - Found by: an independent trial (G41)
 - Tests: `TestATransferToAConnectorIsScreenedAndExported`
