@@ -2,9 +2,11 @@
 
 - State: limit
 - Class: E
+- Family: tools
 - Takes: a provider's freeze between the desk's check and the payment's lock
 - Found by: an independent trial (K33)
 - Tests: `TestAFreezeInMidCallHoldsOnePayoutsMoneyUntilItIsLifted`
+- Checked by: a review, which found that any way to free the money would break promise 13
 
 **How it shows.** The desk finds the treasury account active, and brings a payout's money. The provider then freezes the account. The money stays there until the freeze is lifted, and the warning `treasury` says so. [3972](3972-a-payout-strands-money-in-a-frozen-treasury-account.md) left this over.
 

@@ -984,7 +984,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2827](2827-paid-bills-stay-in-doubt.md) | B | After a theft, a complete bill stays in doubt though nothing is listed as suspended | an independent trial | fixed | `TestWhatAThiefPlantedIsInDoubtAfterTheRemedy` |
 | [2828](2828-second-replacement-without-notes.md) | C | `directory add` misses a second replacement in an entry that an earlier release signed | a review | fixed | `TestASecondReplacementAmongOthersShowsInEntriesWithoutNotes` |
 | [2829](2829-a-forgery-in-the-lost-window.md) | A | A thief's forgery is credited twice, if one restore loses both it and the revocation | a review | fixed | `TestAForgeryKeepsItsIDThoughTheRestoreLosesTheRevocation` |
-| [2840](2840-two-like-payments-put-back.md) | A | After a restore that puts two like payments back, a repeat of the second pays a third time | an independent trial | fixed | `TestEachOfTwoLikePaymentsThatARestorePutBackMustBeRead` |
+| [2840](2840-two-like-payments-put-back.md) | A | After a restore that puts two like payments back, a repeat of the second pays a third time | an independent trial | fixed | `TestNoReadLetsALikePaymentFollowThoseThatARestorePutBack` |
 | [2841](2841-a-named-payment-reaches-the-next-holder.md) | A | A payment that names its receiver reaches the account's next holder | an independent trial | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
 | [2842](2842-a-cut-off-node-answers-from-memory.md) | B | A wallet's node that is cut off confirms an old name, and says that no webhook is owed | an independent trial | fixed | `TestAPairedWalletThatHearsNoLedgerSendsItsClientsAway` |
 | [2843](2843-no-name-after-a-restore.md) | B | Orders with the right name are refused as `no_name` when the receiver's ledger is restored | an independent trial | fixed | `TestNoNameIsDeniedWhileTheRowsAreReadAgain` |
@@ -1156,12 +1156,52 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [4323](4323-paid-unsigned-across-drivers.md) | B | A run on four drivers reported two payments as paid before they were signed for | a benchmark | fixed | `TestADriversSlowClockIsNoBreach` |
 | [4560](4560-a-trace-holds-the-floor.md) | E | A ledger with a short horizon stops archiving for ten minutes at a time | a benchmark | fixed | `TestATraceDoesNotHoldUpItsLedgersArchive` |
 | [4561](4561-an-empty-slot-is-sought-everywhere.md) | E | An old export or statement is slow if a receiver's record of one of its payments is missing or late | an independent trial | **open** | `TestAnOldSlotThatIsEmptyIsNotSoughtInEveryLaterVolume` |
-| [4600](4600-a-lone-notary-forgets-its-last-verdicts.md) | A | One bad bit makes a committee of one forget its last verdicts, in silence | a review | fixed | `TestACommitteeOfOneDoesNotStartWithoutTheEndOfItsLog` |
+| [4600](4600-a-lone-notary-forgets-its-last-verdicts.md) | A | One bad bit makes a committee of one forget its last verdicts, in silence | a review, and an independent trial (G18) | fixed | `TestACommitteeOfOneDoesNotStartWithoutTheEndOfItsLog` |
 | [4620](4620-reload-answered-too-soon.md) | E | A reload is answered a moment before the wallet's HTTP server has the new directory | CI (G32) | fixed | `TestAReloadIsNotAnsweredBeforeItsNewsHasBeenPassedOn` |
 | [4700](4700-six-hops-outlast-treacherys-limit.md) | E | A connector that stalls first on a universal route of six hops keeps the sender's money for 78 s, where `treachery` allows 70 | an independent trial | **open** | `TestTreacherysLongestRouteExpiresWithinItsLimit` |
+| [5010](5010-a-hung-leader-under-load-keeps-the-lead.md) | A | A leader whose disk hangs under load keeps the lead for 14 s, and an honest connector loses money | an independent trial (G1) | fixed | `TestAHungLeaderIsReplacedWithinTheFailoverWhateverItsLoad` |
+| [5020](5020-notaries-drop-timely-acceptances.md) | B | With a slow log, notaries drop timely acceptances beyond 32,768, and those payments are refunded | an independent trial (G2) | fixed | `TestTimelyAcceptancesAreKeptWhileTheLogIsSlow` |
+| [5030](5030-a-batch-confirms-an-acceptance-that-has-not-left.md) | B | A payment is refunded though its receiver's acceptance was confirmed seconds before the deadline | an independent trial (G3) | fixed | `TestNoCallConfirmsAnAcceptanceBeforeItHasLeft` |
+| [5040](5040-a-connectors-totals-turn-negative.md) | B | A connector's status says that it has received and paid negative sums | an independent trial (G4) | fixed | `TestTotalsStayTrueBeyondSixtyFourBits` |
+| [5050](5050-a-retry-during-a-start-goes-round-the-lists.md) | C | A wallet that has just started pays through a refused connector, and the payment may be impossible to return | an independent trial (G5) | fixed | `TestARetryDuringAStartWaitsForTheListsAndBearsItsHoldersMark` |
+| [5060](5060-a-follower-far-behind-never-catches-up.md) | D | A distant replica that has missed 32 MiB of log never catches up, and one more failure stops the ledger | an independent trial (G6) | fixed | `TestADistantFollowerCatchesUpWithMoreLogThanALinkTakesAtOnce` |
+| [5100](5100-a-slow-disk-keeps-the-lead.md) | E | A leader whose syncs take about a second keeps the lead for 20 s or more | an independent trial (G10) | fixed | `TestALeaderIsReplacedWhereverItsDiskLiesBetweenSlowAndHung` |
+| [5102](5102-late-acknowledgements-move-no-leader.md) | E | A leader that alone gets its followers' acknowledgements late keeps the lead | an independent trial (G10) | **open** | `TestALeaderThatAloneGetsItsAcknowledgementsLateHandsOver` |
+| [5130](5130-a-restarted-origin-claims-too-late.md) | A | A stalled connector loses a universal payment, though the sender's wallet is back in time | an independent trial (G13, K8) | fixed | `TestAnOriginThatIsBackJustBeforeAnExpiryClaimsInTime` |
+| [5140](5140-a-replaced-standby-misses-payments-that-were-taken-over.md) | A | A connector loses a payment that it took over, though its other node is up and ready | an independent trial (G14) | fixed | `TestAReplacedNodeClaimsAPaymentThatItsPartnerTookOver` |
+| [5150](5150-a-list-lets-a-repeat-pay-again.md) | A | A repeated Open Payments call pays twice once a list has been asked for | an independent trial (G15, K16) | fixed | `TestARepeatPaysOnceThoughAListHasShownItsPayment` |
+| [5160](5160-a-price-with-a-slash-is-read-upside-down.md) | A | A price with a slash is read upside down | an independent trial (G16) | fixed | `TestAPriceIsReadExactlyAndOnlyOneWayUp` |
+| [5170](5170-replacing-replicas-in-turn-loses-the-archive.md) | A | Replicas are replaced in turn by the guide, every command succeeds, and the archive is lost | an independent trial (G17, K39) | fixed | `TestReplicasThatAreReplacedAsSoonAsTheyMayStopKeepTheArchive` |
+| [5190](5190-a-provider-has-the-desk-bring-all-its-money.md) | A | A provider has the desk bring it all the connector's money | an independent trial (G19) | fixed | `TestAProvidersNumbersDoNotDecideWhatIsBrought` |
+| [5200](5200-a-rebalance-pays-a-frozen-or-reassigned-account.md) | A | A rebalance pays a frozen treasury account, or its next holder | an independent trial (G20) | fixed | `TestARebalanceGoesOnlyToAnAccountThatCanBeSwept` |
+| [5210](5210-the-desk-refuses-a-key-that-has-paid.md) | B | The desk refuses a key that has paid | an independent trial (G21) | fixed | `TestAKeyThatMayHavePaidIsNeverRefused` |
+| [5220](5220-one-payout-spends-anothers-money.md) | B | One payout spends another's money | an independent trial (G22) | fixed | `TestAPayoutLeavesAnothersMoney` |
+| [5230](5230-a-timeout-is-told-as-a-refusal.md) | B | A proxy's timeout is told as a refusal, and cash commands hide their key | an independent trial (G23) | fixed | `TestOnlyTheWalletsOwnRefusalSaysThatNothingWasDone` |
 | [5270](5270-search-denies-an-earlier-attempt.md) | B | A search denies an ID that the wallet gave out, once a second attempt has followed | CI, and an independent trial (G27, K17) | fixed | `TestTheIDThatAnOrderWasAnsweredWithFindsItAfterAnotherAttempt` |
 | [5271](5271-a-receivers-search-denies-an-accepted-payment.md) | B | A receiver's search denies a payment that it has accepted, until that ends | an independent trial (G27) | fixed | `TestAReceiverFindsAPaymentBetweenItsAnswerAndItsEnd` |
+| [5301](5301-a-limit-of-zero-is-no-limit.md) | B | A limit of zero is taken for no limit | an independent trial (G30) | fixed | `TestALimitOfZeroIsNotTakenForNone` |
 | [5320](5320-an-early-webhook-is-lost-after-a-theft.md) | B | After a theft, a payment that ends just after the start never gets its webhook | an independent trial (G32) | fixed | `TestWhatEndsBeforeThePosterStartsIsPostedThoughAThiefWroteItOff` |
+| [5350](5350-a-customers-party-data-replaces-the-providers.md) | C | A customer's own party data replaces the provider's, and is never screened | an independent trial (G35) | fixed | `TestTheCoresDataBringsBackNoMemberOfTheCustomersThatItNeverSaw` |
+| [5370](5370-verify-passes-a-receipt-under-a-revoked-key.md) | C | `relay verify` passes a made-up receipt under a revoked key | an independent trial (G37, K25) | fixed | `TestVerifyWarnsOfARevokedSigner` |
+| [5380](5380-a-providers-answer-fills-the-connectors-memory.md) | C | A provider's answer fills the connector's memory | an independent trial (G38) | fixed | `TestAProvidersAnswerIsBounded` |
+| [5390](5390-a-reading-token-checks-names.md) | C | A token that may only read checks names, and can stop a customer's named payments | an independent trial (G39) | fixed | `TestOnlyATokenThatMayPayAsksAboutAnotherProvidersCustomer` |
+| [5410](5410-a-waiting-order-is-paid-without-the-required-data.md) | E | An order that was waiting is paid without the data that is now required | an independent trial (G41) | fixed | `TestARuleBindsAnOrderThatWasWaitingWhenItWasMade` |
+| [5411](5411-transfers-with-a-connector-are-not-screened.md) | E | Transfers between a connector and a customer are not screened, or exported for the regulator | an independent trial (G41) | **open** | `TestATransferToAConnectorIsScreenedAndExported` |
+| [5430](5430-a-renewed-certificate-stops-the-treasury.md) | E | A renewed certificate stops the treasury | an independent trial (G43) | fixed | `TestARenewedCertificateIsBelieved` |
+| [5460](5460-an-expulsion-lets-a-key-pay-twice.md) | A | Expelling a silent connector lets a lost order pay again, with no waiver | an independent trial (G46, K3) | fixed | `TestAnExpulsionEndsNoDoubtAboutALostKey` |
+| [5470](5470-paid-turns-refunded-when-a-waived-connector-returns.md) | A | A paid order turns into a refunded one when a waived connector returns | an independent trial (G47) | fixed | `TestAPaidOrderStaysPaidThoughItsLastHopWasRefundedAsInDoubt` |
+| [5480](5480-a-restore-discards-confirmed-fees.md) | A | After a restore, one change of fees deletes all the others, if the wallet's key was ever revoked | an independent trial (G48) | fixed | `TestARestoreKeepsTheFeesThatWereConfirmedAfterAnOldTheft` |
+| [5490](5490-paid-turns-pending-after-a-restore.md) | B | A paid order is told as pending after a restore | an independent trial (G49) | **open** | `TestAPaidOrderIsNotToldAsPendingAfterARestore` |
+| [5491](5491-a-refunded-order-is-charged-after-a-restore.md) | B | An order that was told `refunded` is charged after a restore | an independent trial (G49, K37) | **open** | `TestARefundedOrderIsNotChargedAfterARestore` |
+| [5500](5500-a-frozen-payer-makes-up-a-lost-hop.md) | C | After any restore, a frozen connector can empty its account | an independent trial (G50) | fixed | `TestAFrozenPayerMovesNothingOnItsOwnWordAfterARestore` |
+| [5510](5510-an-old-restore-leaves-a-mark-for-good.md) | D | After one restore from an earlier release's backup, a later pool or waiver stops all payments | an independent trial (G51) | fixed | `TestAnEarlierReleasesBackupThatIsReconciledSpoilsNoLaterWaiver` |
+| [6330](6330-a-freeze-in-mid-call-holds-a-payouts-money.md) | E | A freeze in the middle of a payout holds its money in the treasury account | an independent trial (K33) | limit | `TestAFreezeInMidCallHoldsOnePayoutsMoneyUntilItIsLifted` |
+| [7000](7000-torn-disks-on-a-starved-machine.md) | E | On a starved machine, six power cuts in a row become one outage that outlasts a deadline, and timely acceptances are refunded | a review | **open** | `TestTornDisksLoseNothingOnAStarvedMachine` |
+| [7050](7050-a-provider-aims-the-treasury.md) | C | A provider aims the treasury at the connector's own machine | a review | fixed | `TestAProviderCannotAimTheTreasuryAtItsOwnMachine` |
+| [7150](7150-a-payment-matches-a-thiefs-name.md) | C | After a theft, a payment that names its receiver is offered to an account with a name that the thief wrote | a review | fixed | `TestANamedPaymentWaitsWhileItsReceiversNameIsSuspended` |
+| [7200](7200-a-list-waits-for-a-lost-wake.md) | D | An Open Payments list now and then times out at a quiet wallet | a review | fixed | `TestAReadOfTheShelfIsSentThoughItsRoundBringsTheAnswerToAWrite` |
+| [7201](7201-a-put-back-payment-is-not-found.md) | A | After a restore from a backup older than its Open Payments, a wallet denies payments that were put back | a review | fixed | `TestPaymentsThatWerePutBackAreCountedThoughTheBackupIsOlderThanTheCount` |
+| [7202](7202-a-failed-write-leaves-a-notary-hanging.md) | D | A notary whose disk fails a write may hang where it should stop | a review | fixed | `TestAFailedWriteStopsTheNodeThoughItsStoreNeverCloses` |
 | [7300](7300-a-test-takes-gossip-for-an-answer.md) | E | A test takes the directory's gossip for a ledger's answer, and panics | CI | fixed | `TestPaymentsGoOnAndNoOtherMoneyMoves` |
 | [7301](7301-a-lease-restarts-the-look-that-it-holds-up.md) | E | A test's lease restarts the call that it is meant to hold up | an independent trial | fixed | `TestAReloadIsNotMisledByANodeThatStartsBetweenItsLooksAtTheLock` |
 | [7302](7302-a-log-line-breaks-a-tests-json.md) | E | A line of a command's log breaks a test that reads its JSON | an independent trial | fixed | `TestLedgersReconcileUnderLoad` |
