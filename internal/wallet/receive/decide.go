@@ -174,8 +174,7 @@ func (r *Receiver) submitInTurn(o *offer) {
 
 // withheld reports whether an offer's answer has yet to be in a batch, or its claim has yet to be sent. It would die with this process.
 func (o *offer) withheld() bool {
-	rationed := o.answer == accepted && o.terms().Mode == protocol.Atomic && o.submits == 0
-	return o.stage == answered && (o.claiming || rationed || o.awaits(submitChore))
+	return o.stage == answered && (o.claiming || o.awaits(submitChore))
 }
 
 // passUnsent lets go the calls that wait for an answer which is no longer withheld.
@@ -209,7 +208,6 @@ func (r *Receiver) submit(o *offer) {
 		}
 		wait = max(submitAgain, r.answering.settling.Value()) << min(o.submits, 3)
 		o.submits, o.sent, o.latest = o.submits+1, r.now, r.now.Add(longest)
-		o.passUnsent()
 	}
 	if o.stage == answered {
 		r.remindToSubmit(o, wait)

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/client/ledgerclient"
-	"example.com/relay/internal/wallet/receive/submit"
-	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
 
@@ -38,36 +36,33 @@ func acceptAndWait(t *testing.T, c *counter, e protocol.Escrow) (told func(later
 	}
 }
 
-func TestAnAcceptanceThatARationWithholdsIsNotSaidToHaveLeft(t *testing.T) {
-	for _, ends := range []bool{false, true} {
-		c := accepting(t)
-		c.Round("N", &protocol.Shortage{Rationed: []protocol.CommitteeID{wallettest.Committee.ID()}})
-		e, _ := incoming("sender", 0)
-		told := acceptAndWait(t, c, e)
-		if told(0) || told(time.Second) || len(submitted(c)) > 0 {
-			t.Fatalf("with no ration, %d answers have left, or the caller is told so", len(submitted(c)))
-		}
-		if ends {
-			c.Step(clock.Add(time.Second), "A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{settled(e, protocol.Refunded)}})
-			if !told(time.Second) {
-				t.Error("the caller waits for an offer that has ended")
-			}
-		} else if !told(2*submit.RationLasts) || len(submitted(c)) != 1 {
-			t.Errorf("after the shortage, %d answers have left, or the caller still waits", len(submitted(c)))
-		}
+// queueClaim accepts a universal offer while our window for claims is full.
+func queueClaim(t *testing.T) (c *counter, e protocol.Escrow, told func(time.Duration) bool) {
+	c = accepting(t)
+	e, invite := incoming("sender", 0)
+	e.Terms.Mode, e.Terms.Committee, e.Expiry = protocol.Universal, protocol.CommitteeID{}, e.Terms.Deadline.Add(time.Minute)
+	e.Route.Letters[0] = postboxOfB.Seal(e.Terms.Signer(), e.Terms.ID(), e.ID, &protocol.Invitation{Details: invite.Details})
+	told = acceptAndWait(t, c, e)
+	for c.Home.Queued("busy") == 0 {
+		c.Home.DoFor(clock, ledgerclient.Party{Member: "busy"}, new(protocol.Claim), nil)
+	}
+	return c, e, told
+}
+
+func TestACallDoesNotWaitForTheClaimOfAnOfferThatHasEnded(t *testing.T) {
+	c, e, told := queueClaim(t)
+	if told(0) {
+		t.Fatal("set-up: the caller does not wait")
+	}
+	c.Step(clock, "A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{settled(e, protocol.Refunded)}})
+	if !told(0) {
+		t.Error("it still does")
 	}
 }
 
 // The claim takes its sender's turn at our ledger, and the answer's row another.
 func TestAUniversalAcceptanceIsSaidToHaveLeftOnlyOnceItsClaimHas(t *testing.T) {
-	c := accepting(t)
-	e, invite := incoming("sender", 0)
-	e.Terms.Mode, e.Terms.Committee, e.Expiry = protocol.Universal, protocol.CommitteeID{}, e.Terms.Deadline.Add(time.Minute)
-	e.Route.Letters[0] = postboxOfB.Seal(e.Terms.Signer(), e.Terms.ID(), e.ID, &protocol.Invitation{Details: invite.Details})
-	told := acceptAndWait(t, c, e)
-	for c.Home.Queued("busy") == 0 {
-		c.Home.DoFor(clock, ledgerclient.Party{Member: "busy"}, new(protocol.Claim), nil)
-	}
+	c, e, told := queueClaim(t)
 	ours := func(m *protocol.Claim) bool { return m.Escrow == e.ID }
 	left := func() bool {
 		return slices.ContainsFunc(slices.Collect(maps.Values(requests[*protocol.Claim](c))), ours)
