@@ -1207,5 +1207,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7302](7302-a-log-line-breaks-a-tests-json.md) | E | A line of a command's log breaks a test that reads its JSON | an independent trial | fixed | `TestLedgersReconcileUnderLoad` |
 | [7303](7303-a-cheat-may-never-throw-one-of-its-kinds.md) | E | A test demands every kind of cheat, and dice may leave one out | an independent trial | fixed | `TestPromisesHoldWithACheatingCarrier` |
 | [7310](7310-a-slow-backup-destroys-the-latest.md) | A | A slow backup to a store destroys both of the backups that the store keeps, and exits 0 | an independent trial | fixed | `TestABackupThatOthersHaveOvertakenLeavesThemWhole` |
+| [7350](7350-two-releases-link-and-misread-each-other.md) | D | Nodes of release 4.3 link with later ones, and then stop or misread them | a review, and an independent trial | fixed | `TestAnUpgradeOfARunningNetworkLosesNothing` |
 
 <!-- lab/bugs/list ends here. -->
