@@ -174,7 +174,8 @@ type Invite struct {
 
 func (m *Invite) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Terms, &m.Details, &m.Expiry) }
 
-// Answer answers the Propose or Invite with the same Tag.
+// Answer answers the Propose or Invite with the same Tag. A receiver's wallet that is nearly full
+// of an origin's offers sends it Unavailable with no Tag, and is then invited to each payment for a while.
 type Answer struct {
 	Tag     uint64
 	Refusal Refusal

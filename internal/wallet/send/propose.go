@@ -285,6 +285,9 @@ func (s *Sender) hangUp(p *payment) {
 
 func (s *Sender) hear(from *market.Peer, m *protocol.Answer) {
 	s.inquiries.Hear(from, m)
+	if m.Tag == 0 && m.Refusal == protocol.Unavailable && from.Role == config.Wallet {
+		from.Doubt(s.now) // It is nearly full of our offers, and wants to be asked first.
+	}
 	if q, ok := s.questions[m.Tag]; ok && q.to == from {
 		delete(s.questions, m.Tag)
 		if from.Answered(s.now, m.Tag); !q.stale() {
