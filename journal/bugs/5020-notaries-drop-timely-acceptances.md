@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a slow committee, with tens of thousands of offers open at one wallet
 - Found by: an independent trial (G2)
-- Tests: `TestTimelyAcceptancesAreKeptWhileTheLogIsSlow`, `TestAllThatAWalletMayAcceptIsKept`, `TestTimelyAcceptancesAreKeptThoughTheyWaitToBeChecked`, `TestAStormOfDeadlinesTakesNoRoomFromAcceptances`, `TestQuestionsCannotSpendTheRationThatAWalletWasToldOf`, `TestAWalletThatIsFullOfOffersRefusesInvitations`, `TestAWalletConfirmsNoAcceptanceThatNotariesWouldDrop`, `TestAnAutomaticAcceptanceWaitsForRoom`, `TestAnAcceptanceIsConfirmedOnlyIfItHasItsRation`, `TestEachLimitOnAcceptancesHoldsWhatTheOneBeforeAdmits`
+- Tests: `TestTimelyAcceptancesAreKeptWhileTheLogIsSlow`, `TestAllThatAWalletMayAcceptIsKept`, `TestTimelyAcceptancesAreKeptThoughTheyWaitToBeChecked`, `TestAStormOfDeadlinesTakesNoRoomFromAcceptances`, `TestQuestionsCannotSpendTheRationThatAWalletWasToldOf`, `TestAWalletThatIsFullOfOffersRefusesInvitations`, `TestAWalletThatIsNearlyFullAsksToBeInvited`, `TestAWalletThatSaysItIsNearlyFullIsInvited`, `TestAWalletConfirmsNoAcceptanceThatNotariesWouldDrop`, `TestAnAutomaticAcceptanceWaitsForRoom`, `TestAnAcceptanceIsConfirmedOnlyIfItHasItsRation`, `TestEachLimitOnAcceptancesHoldsWhatTheOneBeforeAdmits`
 
 **How it showed.** 50,000 atomic offers were open at one wallet, and the four notaries were cut two from two. Every receiver accepted at least 6 s before its deadline, and was told that it had. Exactly 32,768 were paid, and 17,232 were refunded, against promise 4. With the fix all 50,000 are paid.
 
@@ -23,6 +23,7 @@
 - Each wallet has a room of its own at each seat, for acceptances alone. Only the log frees a place, whereas a fast seal already lets the wallet accept another. So the room is larger by what may be sealed, and a member stops voting when that is used.
 - A first and timely acceptance may wait to be checked beyond the usual bound, if it fits that room and its ledger has counted it.
 - A wallet takes the room and the ration before it confirms, and otherwise says `unavailable`. Before that, it refuses the invitations of those who have their share of open offers.
+- A sender whose connectors are sure sends no invitation, so a wallet that is nearly full tells it to. Our first fix lacked that: of 100,000 orders under a cut, 3,588 were locked beyond the limit, and were refunded. With it, 17,960 were refused as `busy` with nothing locked, and all the other 82,040 were paid.
 - Members keep a second ration for acceptances, since the first may be spent between their word and the wallet's answers.
 - What is still ignored is counted, and answers are logged.
 
@@ -30,9 +31,9 @@
 Turning surplus escrows away as they arrive would have a restarted wallet turn away some that it had accepted.
 
 **Cost.** A hostile wallet can hold 196,608 payments at a seat, where it could hold 32,768, and each further one can hold as many. We reckon a place at 3.4 KB at most, since longer consents take more places, and under 1 KB as a rule. A committee at its floor may decide twice its ration.
-A wallet with over 32,768 undecided acceptances goes without the fast path. No message or record changed.
+A wallet with over 32,768 undecided acceptances goes without the fast path. An `Answer` with no tag has gained a meaning, and no record changed.
 
-**What is left.** Senders invite only a sample of payments until they are refused, so a few offers are locked after the wallet is full. Those are accepted while there is room, and are never confirmed without it.
+**What is left.** Offers that are on their way when a wallet fills, or whose sender ignores its warning, are locked all the same. Up to 40,960 of those can be accepted at a time, and no more are confirmed.
 A member that is far behind the others' log can still fill a wallet's room. On a disk so small that its ration is less than what wallets confirmed just before it began, the second ration can run out too.
 
 **Why it was missed.** Tests of the room were of attackers, and one pinned 32,768. The simulator, `lab/life` and `lab/check` keep far fewer payments open. The audit does report a timely acceptance that is unpaid, but no workload had so many accepted at one wallet while the log stood still.

@@ -176,7 +176,7 @@ func (r *Receiver) arrived(o *offer) {
 	o.escrow.Route.Letters, o.escrow.Note = nil, nil
 	o.repeat = r.seen.again(o.id)
 	r.put(o)
-	r.room.place(o)
+	r.place(o)
 	r.awaitOffer(o)
 	if !o.terms().NeedsConsents() {
 		r.completed(o)

@@ -20,6 +20,8 @@ type origin struct {
 
 	matched flow.Recent[protocol.Hash, bool] // The names that we have confirmed to it: see pairing.
 
+	warned protocol.Instant // When it was last told that our room for its offers is nearly full.
+
 	// overdue counts, by sender, the answers that each committee has left too long without a verdict.
 	overdue map[protocol.CommitteeID]map[string]int
 }

@@ -1,6 +1,8 @@
 package receive
 
 import (
+	"time"
+
 	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
@@ -11,13 +13,16 @@ import (
 const (
 	// OfferRoom is shared among the open atomic offers. With its reserve it comes to MaxAccepted. One origin alone may have half.
 	OfferRoom = protocol.MaxAccepted / 5 * 4
-	// An offer that found no place there may be accepted while our acceptances weigh less than spareAccepted.
+	// spareAccepted is the most of MaxAccepted that may go to offers which found no place there.
 	spareAccepted = protocol.MaxAccepted / 4
+	// warnEvery is half of the least time for which a warning has an origin invite us.
+	warnEvery = 500 * time.Millisecond
 )
 
 type room struct {
 	offers   flow.Room // By origin and sender.
-	accepted int       // The weight of the atomic acceptances that have yet to settle.
+	accepted int       // The weight of the atomic acceptances that have yet to settle,
+	unplaced int       // and of those of them that have no place among the offers.
 }
 
 // berth is what an offer holds of the room.
@@ -30,9 +35,21 @@ func (m *room) welcomes(terms *protocol.Terms, origin, sender string) bool {
 	return terms.Mode != protocol.Atomic || m.offers.Fits(origin, 1, sender)
 }
 
-func (m *room) place(o *offer) {
-	if o.berth.placed = o.terms().Mode == protocol.Atomic && m.offers.Fits(o.origin(), 1, o.sender()); o.berth.placed {
-		m.offers.Take(o.origin(), 1, o.sender())
+// place also warns an origin that has only its reserve left. It would otherwise send no invitation while all its connectors are sure.
+func (r *Receiver) place(o *offer) {
+	if o.terms().Mode != protocol.Atomic {
+		return
+	}
+	offers := &r.room.offers
+	if o.berth.placed = offers.Fits(o.origin(), 1, o.sender()); o.berth.placed {
+		offers.Take(o.origin(), 1, o.sender())
+	}
+	if o.berth.placed && offers.Fits(o.origin(), 1) {
+		return
+	}
+	if origin := r.origins.of(o.origin()); r.now.Sub(origin.warned).Abs() >= warnEvery {
+		origin.warned = r.now
+		r.out.Send(o.origin(), &protocol.Answer{Refusal: protocol.Unavailable})
 	}
 }
 
@@ -40,7 +57,13 @@ func (m *room) place(o *offer) {
 func (m *room) charge(o *offer) {
 	if o.terms().Mode == protocol.Atomic {
 		o.berth.accepted = uint8(protocol.WeightOfAcceptance(o.consents))
-		m.accepted += int(o.berth.accepted)
+		m.add(o.berth, 1)
+	}
+}
+
+func (m *room) add(b berth, sign int) {
+	if m.accepted += sign * int(b.accepted); !b.placed {
+		m.unplaced += sign * int(b.accepted)
 	}
 }
 
@@ -48,7 +71,8 @@ func (m *room) free(o *offer) {
 	if o.berth.placed {
 		m.offers.Free(o.origin(), 1, o.sender())
 	}
-	m.accepted, o.berth = m.accepted-int(o.berth.accepted), berth{}
+	m.add(o.berth, -1)
+	o.berth = berth{}
 }
 
 // roomy reports whether rescues, which pass no check, are far from filling the room.
@@ -59,11 +83,9 @@ func (r *Receiver) secure(o *offer) bool {
 	if o.terms().Mode != protocol.Atomic {
 		return true
 	}
-	most := spareAccepted
-	if o.berth.placed {
-		most = protocol.MaxAccepted
-	}
-	return r.room.accepted+protocol.WeightOfAcceptance(o.consents) <= most && r.submits.TakeRation(o.terms().Committee, o.origin(), o.sender())
+	weight := protocol.WeightOfAcceptance(o.consents)
+	fits := r.room.accepted+weight <= protocol.MaxAccepted && (o.berth.placed || r.room.unplaced+weight <= spareAccepted)
+	return fits && r.submits.TakeRation(o.terms().Committee, o.origin(), o.sender())
 }
 
 // awaitRoom has an offer that we are to accept for its receiver tried again.

@@ -45,6 +45,26 @@ func TestAWalletThatIsFullOfOffersRefusesInvitations(t *testing.T) {
 	}
 }
 
+func TestAWalletThatIsNearlyFullAsksToBeInvited(t *testing.T) {
+	c := accepting(t)
+	c.SetAutoAccept("0", false)
+	c.room.offers.Size = 64
+	warnings := 0
+	for i := range 40 {
+		e, _ := incoming(fmt.Sprint(i), i)
+		c.Show(e)
+		if warnings += len(sent[*protocol.Answer](c)); warnings > 0 && i < 16 {
+			t.Fatalf("it warns at offer %d", i)
+		}
+		if refusal := c.Decide(e.Terms.ID(), "", true); refusal != nil {
+			t.Fatalf("offer %d, which was on its way, is refused: %v", i, refusal)
+		}
+	}
+	if warnings != 1 || c.room.unplaced == 0 {
+		t.Errorf("it has warned %d times, and %d found no place", warnings, c.room.unplaced)
+	}
+}
+
 func TestAWalletConfirmsNoAcceptanceThatNotariesWouldDrop(t *testing.T) {
 	c := accepting(t)
 	c.SetAutoAccept("0", false)
