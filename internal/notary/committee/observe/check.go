@@ -173,7 +173,9 @@ func (o *Observer) Submit(now Time, from string, m *protocol.Submit, fast bool) 
 		From: from, Carrier: m.Carrier, Quiet: !m.Fast, Submissions: make([]Submission, 0, len(m.Lines)),
 		sources: []Source{{from, Answers}}, at: o.member.Unread.arrival(m, now.Wall), queued: now.Wall,
 	}
-	o.member.Rounds.submitted(now.Steady, len(m.Lines))
+	if answers := o.member.Credit.real(now.Steady, from, len(m.Lines)); answers > 0 {
+		o.member.Rounds.submitted(now.Steady, answers)
+	}
 	b.Answers, b.audiences = batch.Of(m), new(o.member.Ledgers.Known(m))
 	b.signed = b.Answers.Check() // Only the root that the member has computed itself is ever checked, or voted for.
 	wallet, waiting, given, unsound := o.member.Ledgers.Network.Is(from, config.Wallet), o.unchecked.Cost(from), m.Given, false

@@ -19,6 +19,8 @@ const (
 	trustSpare = trustBurst / 4
 	// creditSlack is kept beyond what the ledger holds, since the escrows that it reports may have settled already.
 	creditSlack = 4096
+	// A ledger does not tell of fewer arrivals than untold. So that many a second count towards the beat without its word.
+	untold = 64
 	// maxForfeit bounds a forger's debt, so that a wallet that was broken into is soon itself again.
 	maxForfeit = time.Second
 )
@@ -31,12 +33,16 @@ type Credit struct {
 	trust    flow.Limit
 	// backlog is charged for forgeries among stale answers, and holds back only stale ones. A thief can leave minutes' worth of those.
 	backlog flow.Limit
+
+	// These are byLedger and trust over again, for what counts towards the beat. That is spent as answers come, and not as they are checked.
+	unheard map[string]int
+	untold  flow.Limit
 }
 
 // NewCredit returns one in which no ledger has spoken.
 func NewCredit() Credit {
 	limit := flow.Limit{PerSecond: trustRate, Burst: trustBurst}
-	return Credit{byLedger: map[string]int{}, trust: limit, backlog: limit}
+	return Credit{byLedger: map[string]int{}, trust: limit, backlog: limit, unheard: map[string]int{}, untold: flow.Limit{PerSecond: untold, Burst: untold}}
 }
 
 // Grant takes a replica's word for its own ledger.
@@ -46,7 +52,22 @@ func (c *Credit) Grant(sender string, m *protocol.Arrivals) {
 		const most = 1 << 30
 		arrived, held := min(max(m.Payments, 0), most), min(max(m.Held, 0), most)
 		c.byLedger[from.Ledger] = min(c.byLedger[from.Ledger], held+creditSlack) + arrived
+		c.unheard[from.Ledger] = min(c.unheard[from.Ledger], held+creditSlack) + arrived
 	}
+}
+
+// real says how many of a Submit's answers count towards the beat. All the network keeps that, so no wallet may lengthen it by its own word.
+func (c *Credit) real(now protocol.Instant, name string, answers int) (counted int) {
+	caller := c.Network.Member(name)
+	if caller == nil || caller.Role != config.Wallet {
+		return 0
+	}
+	counted = min(answers, c.unheard[caller.Ledger])
+	c.unheard[caller.Ledger] -= counted
+	for counted < answers && c.untold.Allow(now, name, 1) {
+		counted++
+	}
+	return counted
 }
 
 // Granted reports whether a caller is a wallet that has some of its ledger's word left.
