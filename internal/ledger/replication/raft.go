@@ -13,6 +13,7 @@ import (
 
 	"example.com/relay/internal/ledger/replication/raftlog"
 	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/node/counts"
 )
@@ -55,9 +56,9 @@ func (g *Group) join(leaderless bool) {
 		ID: g.id, Storage: storage{g.Log, g}, Applied: g.commit, Logger: silent,
 		HeartbeatTick: heartbeatTicks, ElectionTick: quorumTicks, PreVote: true, CheckQuorum: true,
 		DisableProposalForwarding: true, MaxSizePerMsg: uint64(g.ChunkBytes), MaxCommittedSizePerReady: math.MaxInt64,
-		// Enough for a minute of entries, so that slow acknowledgements do not
-		// slow the flow. The link cuts off a follower that really is not reading.
-		MaxInflightMsgs: 8192,
+		// Enough for a minute of entries, so that slow acknowledgements do not slow the flow.
+		// Raft sends a follower all that it lacks at once, up to these, and a link that is given too much ends.
+		MaxInflightMsgs: 8192, MaxInflightBytes: link.MaxBurst,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("replication: raft refuses its settings: %v", err))
@@ -165,7 +166,9 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 		m.At.Index = max(m.At.Index, end.Index)
 	}
 	switch {
-	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && (g.deaf() || g.stuck()):
+	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && (g.deaf() || g.resigned()):
+	case (kind == pb.MsgHeartbeat || kind == pb.MsgApp && len(m.Entries) == 0) && g.stuckFor(g.slack):
+		// Its few entries still go. If its sync does end, the followers would be slow to get those, and so seem no better than it.
 	case g.withhold(to, m):
 	case (kind == pb.MsgApp || kind == pb.MsgSnap) && !to.fed && !g.counts(to.id):
 	case kind == pb.MsgApp && g.heavyProbe(to, m):
@@ -237,6 +240,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	if m.kind() == pb.MsgAppResp && !m.Reject && m.Term == g.Term() && (from.acked.Term < m.Term || from.acked.Index < m.At.Index) {
 		from.acked = raftlog.Position{Index: m.At.Index, Term: m.Term}
 		g.noteAck(from)
+		g.hastenHeir()
 	}
 	switch kind, current := m.kind(), m.Term >= g.Term(); {
 	case kind == pb.MsgSnap && m.Handed:

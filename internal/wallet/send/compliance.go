@@ -20,13 +20,40 @@ func (s *Sender) identifies() bool {
 
 // identify attaches what the rows have. The data is then in the order's note, so every attempt has the same, whichever process makes it.
 func (s *Sender) identify(p *payment) failure {
-	switch originator, withheld := policy.Originator(s.rows.Peek(), p.Order.Sender); {
-	case withheld:
+	originator, withheld := policy.Originator(s.rows.Peek(), p.Order.Sender)
+	removed := originator == "" && p.originator != ""
+	switch p.originator = originator; {
+	case withheld, removed && s.policy.Policy().Requires:
 		return failure{customer.NoOriginator, s.config.Name}
 	case originator != "":
 		return s.attach(p, originator)
 	}
 	return failure{}
+}
+
+// misidentified reports whether the provider's data about a sender, or its need for some, has changed since the order passed its checks.
+// An order that has made an attempt with such data keeps that.
+func (s *Sender) misidentified(p *payment) bool {
+	if !s.identifies() {
+		return false
+	}
+	if private, _ := s.scribe.Private(&p.note); p.saved != nil && private.Members != nil {
+		return false
+	}
+	originator, withheld := policy.Originator(s.rows.Peek(), p.Order.Sender)
+	return withheld || originator != p.originator || s.identified(p) != failure{}
+}
+
+// identifyLate sends such an order back to be identified, and reports whether it has. Whoever screened its old data sees the new.
+func (s *Sender) identifyLate(p *payment) bool {
+	if !s.misidentified(p) {
+		return false
+	}
+	s.standDown(p)
+	s.park(p)
+	p.check, p.screened, p.screenedRoutes = checkSender, false, nil
+	s.runCheck(p)
+	return true
 }
 
 // identified follows the core's turn to give such data.
@@ -57,6 +84,17 @@ func (s *Sender) attach(p *payment, originator string) failure {
 	return failure{}
 }
 
+// attachMore puts the core's data over what is attached already. The rest of that stays, or the customer's members
+// that it has displaced would come back, and the core has never seen those.
+func (s *Sender) attachMore(p *payment, originator string) failure {
+	private, _ := s.scribe.Private(&p.note)
+	both, _, fits := policy.Attach(policy.Attached(&private), originator)
+	if !fits {
+		return failure{customer.PartiesTooLong, s.config.Name}
+	}
+	return s.attach(p, both)
+}
+
 // askCore puts an order to its provider's core, with a route if that screens. done is not called if the payment has moved on.
 func (s *Sender) askCore(p *payment, route *banking.Route, again bool, done func(failure)) {
 	t, asked := p.ticket(), customer.Approval{Order: s.orders.AsOrdered(&p.note), Route: route, OnlyScreen: again}
@@ -74,7 +112,7 @@ func (s *Sender) askCore(p *payment, route *banking.Route, again bool, done func
 			p.screenedRoutes = append(p.screenedRoutes, route)
 		}
 		if refusal == protocol.OK && originator != "" && !again {
-			why = s.attach(p, originator)
+			why = s.attachMore(p, originator)
 		}
 		done(why)
 	}
