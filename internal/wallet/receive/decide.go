@@ -174,8 +174,7 @@ func (r *Receiver) submitInTurn(o *offer) {
 
 // withheld reports whether an offer's answer has yet to be in a batch, or its claim has yet to be sent. It would die with this process.
 func (o *offer) withheld() bool {
-	rationed := o.answer == accepted && o.terms().Mode == protocol.Atomic && o.submits == 0
-	return o.stage == answered && (o.claiming || rationed || o.awaits(submitChore))
+	return o.stage == answered && (o.claiming || o.awaits(submitChore))
 }
 
 // passUnsent lets go the calls that wait for an answer which is no longer withheld.

@@ -14,8 +14,6 @@ import (
 
 // acceptAndWait accepts an offer by hand. What it returns plays the rounds that are due at some time, and reports whether the caller has been told by then that the answer has left.
 func acceptAndWait(t *testing.T, c *counter, e protocol.Escrow) (told func(later time.Duration) bool) {
-	c.NeverAutoAccept = func(string) bool { return true }
-	c.Show(e)
 	if refusal := c.Decide(e.Terms.ID(), "", true); refusal != nil {
 		t.Fatal(refusal)
 	}
@@ -38,23 +36,23 @@ func acceptAndWait(t *testing.T, c *counter, e protocol.Escrow) (told func(later
 	}
 }
 
+// It is refused, so no caller waits for it or is told anything else.
 func TestAnAcceptanceThatARationWithholdsIsNotSaidToHaveLeft(t *testing.T) {
-	for _, ends := range []bool{false, true} {
-		c := accepting(t)
-		c.Round("N", &protocol.Shortage{Rationed: []protocol.CommitteeID{wallettest.Committee.ID()}})
-		e, _ := incoming("sender", 0)
-		told := acceptAndWait(t, c, e)
-		if told(0) || told(time.Second) || len(submitted(c)) > 0 {
-			t.Fatalf("with no ration, %d answers have left, or the caller is told so", len(submitted(c)))
+	c := accepting(t)
+	c.NeverAutoAccept = func(string) bool { return true }
+	c.Round("N", &protocol.Shortage{Rationed: []protocol.CommitteeID{wallettest.Committee.ID()}})
+	e, _ := incoming("sender", 0)
+	c.Show(e)
+	if refusal := c.Decide(e.Terms.ID(), "", true); refusal == nil || refusal.Code != string(protocol.Unavailable) {
+		t.Fatalf("with no ration, the caller is told %v", refusal)
+	}
+	for _, later := range []time.Duration{time.Second, 2 * submit.RationLasts} {
+		if c.At(later); len(submitted(c)) > 0 {
+			t.Fatalf("after %v, an acceptance that was refused has left", later)
 		}
-		if ends {
-			c.Step(clock.Add(time.Second), "A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{settled(e, protocol.Refunded)}})
-			if !told(time.Second) {
-				t.Error("the caller waits for an offer that has ended")
-			}
-		} else if !told(2*submit.RationLasts) || len(submitted(c)) != 1 {
-			t.Errorf("after the shortage, %d answers have left, or the caller still waits", len(submitted(c)))
-		}
+	}
+	if told := acceptAndWait(t, c, e); !told(2*submit.RationLasts) || len(submitted(c)) != 1 {
+		t.Errorf("after the shortage, %d answers have left, or the caller still waits", len(submitted(c)))
 	}
 }
 
@@ -64,6 +62,8 @@ func TestAUniversalAcceptanceIsSaidToHaveLeftOnlyOnceItsClaimHas(t *testing.T) {
 	e, invite := incoming("sender", 0)
 	e.Terms.Mode, e.Terms.Committee, e.Expiry = protocol.Universal, protocol.CommitteeID{}, e.Terms.Deadline.Add(time.Minute)
 	e.Route.Letters[0] = postboxOfB.Seal(e.Terms.Signer(), e.Terms.ID(), e.ID, &protocol.Invitation{Details: invite.Details})
+	c.NeverAutoAccept = func(string) bool { return true }
+	c.Show(e)
 	told := acceptAndWait(t, c, e)
 	for c.Home.Queued("busy") == 0 {
 		c.Home.DoFor(clock, ledgerclient.Party{Member: "busy"}, new(protocol.Claim), nil)
