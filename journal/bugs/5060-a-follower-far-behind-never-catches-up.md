@@ -16,3 +16,5 @@ The leader keeps 64 MiB of log for a follower, or up to 1 GiB with a large book,
 We turned down sending a snapshot beyond that distance, since that has the whole book, and raising the link's limit, which would only move the fault.
 
 **Cost.** A follower gets at most 16 MiB in each round trip. That is as much as a leader lets ordinary commands put in the log in one of its own.
+
+The trial's script shows the bug on the last release. On the code just before this fix it no longer did, in three runs, and we did not trace why. The test fails there without the fix, and passes with it.
