@@ -10,8 +10,8 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// A connector that was waived may have the only trace of a lost payment, under any key. So until it reports, or leaves the
-// directory, a customer's key is in doubt unless its own time shows that it is later than the restore.
+// A connector that was waived may have the only trace of a lost payment, under any key. So until it reports,
+// a customer's key is in doubt unless its own time shows that it is later than the restore.
 
 // maxKeyLead is how far ahead a key may be dated, if a connector is to be paid under it. Without a limit, no key's time would show that it is new.
 // A shorter one refuses more clients for their clocks, and a longer one keeps all orders out for longer after a restore with a waiver.
@@ -28,16 +28,16 @@ func (l *leader) notBefore(c *caller, command wire.Value) protocol.Instant {
 
 func (r *Replica) doubtsKey(keyTime protocol.Instant) bool {
 	w := r.book.Window()
-	// An earlier release may have taken a key of any time.
-	if !w.Restored() || w.Finished || keyTime > w.Began.Add(maxKeyLead+settled.KeyLead) && !r.book.History().LostEarlier() {
+	// An earlier release may have taken a key of any time. The window takes in each earlier one that was not finished.
+	if !w.Restored() || w.Finished || keyTime > w.Began.Add(maxKeyLead+settled.KeyLead) && !r.book.History().LostEarlier(w.Kept) {
 		return false
 	}
-	return slices.ContainsFunc(r.connectors(), w.MayHideKeys)
+	return slices.ContainsFunc(r.reporters(), w.MayHideKeys)
 }
 
 // lostUnmarked reports whether a restore may have lost payments that a bank's core has posted, and cannot recognise.
 // An earlier release left no mark of an order there, so its repeat would be credited again. Only the operator can take that risk.
-func (r *Replica) lostUnmarked() bool { return r.book.History().LostEarlier() && r.book.Pooled() }
+func (r *Replica) lostUnmarked() bool { return r.book.History().LostEarlier(0) && r.book.Pooled() }
 
 // doubtsOrder reports whether a wallet's command would begin or end an attempt under such a key. A repeat is still told what is in its slot.
 func (l *leader) doubtsOrder(c *caller, command wire.Value) bool {
