@@ -29,7 +29,7 @@ func (c *cluster) cutWhenFull(from, to *host, cuts *int) {
 }
 
 func TestADistantFollowerCatchesUpWithMoreLogThanALinkTakesAtOnce(t *testing.T) {
-	slow.Medium(t)
+	slow.Heavy(t)
 	t.Parallel()
 	c := newCluster(t, 3, 0)
 	c.options, c.trace = Options{CheckpointBytes: 1 << 30}, nil
