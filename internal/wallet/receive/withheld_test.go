@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/client/ledgerclient"
+	"example.com/relay/internal/wallet/receive/submit"
+	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
 
 // acceptAndWait accepts an offer by hand. What it returns plays the rounds that are due at some time, and reports whether the caller has been told by then that the answer has left.
 func acceptAndWait(t *testing.T, c *counter, e protocol.Escrow) (told func(later time.Duration) bool) {
-	c.NeverAutoAccept = func(string) bool { return true }
-	c.Show(e)
 	if refusal := c.Decide(e.Terms.ID(), "", true); refusal != nil {
 		t.Fatal(refusal)
 	}
@@ -36,33 +36,38 @@ func acceptAndWait(t *testing.T, c *counter, e protocol.Escrow) (told func(later
 	}
 }
 
-// queueClaim accepts a universal offer while our window for claims is full.
-func queueClaim(t *testing.T) (c *counter, e protocol.Escrow, told func(time.Duration) bool) {
-	c = accepting(t)
-	e, invite := incoming("sender", 0)
-	e.Terms.Mode, e.Terms.Committee, e.Expiry = protocol.Universal, protocol.CommitteeID{}, e.Terms.Deadline.Add(time.Minute)
-	e.Route.Letters[0] = postboxOfB.Seal(e.Terms.Signer(), e.Terms.ID(), e.ID, &protocol.Invitation{Details: invite.Details})
-	told = acceptAndWait(t, c, e)
-	for c.Home.Queued("busy") == 0 {
-		c.Home.DoFor(clock, ledgerclient.Party{Member: "busy"}, new(protocol.Claim), nil)
+// It is refused, so no caller waits for it or is told anything else.
+func TestAnAcceptanceThatARationWithholdsIsNotSaidToHaveLeft(t *testing.T) {
+	c := accepting(t)
+	c.NeverAutoAccept = func(string) bool { return true }
+	c.Round("N", &protocol.Shortage{Rationed: []protocol.CommitteeID{wallettest.Committee.ID()}})
+	e, _ := incoming("sender", 0)
+	c.Show(e)
+	if refusal := c.Decide(e.Terms.ID(), "", true); refusal == nil || refusal.Code != string(protocol.Unavailable) {
+		t.Fatalf("with no ration, the caller is told %v", refusal)
 	}
-	return c, e, told
-}
-
-func TestACallDoesNotWaitForTheClaimOfAnOfferThatHasEnded(t *testing.T) {
-	c, e, told := queueClaim(t)
-	if told(0) {
-		t.Fatal("set-up: the caller does not wait")
+	for _, later := range []time.Duration{time.Second, 2 * submit.RationLasts} {
+		if c.At(later); len(submitted(c)) > 0 {
+			t.Fatalf("after %v, an acceptance that was refused has left", later)
+		}
 	}
-	c.Step(clock, "A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{settled(e, protocol.Refunded)}})
-	if !told(0) {
-		t.Error("it still does")
+	if told := acceptAndWait(t, c, e); !told(2*submit.RationLasts) || len(submitted(c)) != 1 {
+		t.Errorf("after the shortage, %d answers have left, or the caller still waits", len(submitted(c)))
 	}
 }
 
 // The claim takes its sender's turn at our ledger, and the answer's row another.
 func TestAUniversalAcceptanceIsSaidToHaveLeftOnlyOnceItsClaimHas(t *testing.T) {
-	c, e, told := queueClaim(t)
+	c := accepting(t)
+	e, invite := incoming("sender", 0)
+	e.Terms.Mode, e.Terms.Committee, e.Expiry = protocol.Universal, protocol.CommitteeID{}, e.Terms.Deadline.Add(time.Minute)
+	e.Route.Letters[0] = postboxOfB.Seal(e.Terms.Signer(), e.Terms.ID(), e.ID, &protocol.Invitation{Details: invite.Details})
+	c.NeverAutoAccept = func(string) bool { return true }
+	c.Show(e)
+	told := acceptAndWait(t, c, e)
+	for c.Home.Queued("busy") == 0 {
+		c.Home.DoFor(clock, ledgerclient.Party{Member: "busy"}, new(protocol.Claim), nil)
+	}
 	ours := func(m *protocol.Claim) bool { return m.Escrow == e.ID }
 	left := func() bool {
 		return slices.ContainsFunc(slices.Collect(maps.Values(requests[*protocol.Claim](c))), ours)
@@ -75,5 +80,21 @@ func TestAUniversalAcceptanceIsSaidToHaveLeftOnlyOnceItsClaimHas(t *testing.T) {
 	}
 	if !told(0) || !left() {
 		t.Errorf("with room in the window, the claim has left (%v), and the caller still waits", left())
+	}
+}
+
+func TestACallDoesNotWaitForTheClaimOfAnOfferThatHasEnded(t *testing.T) {
+	c, e := newCounter(t), universal(1)
+	c.Show(e)
+	told := acceptAndWait(t, c, e)
+	for c.Home.Queued("busy") == 0 {
+		c.Home.DoFor(clock, ledgerclient.Party{Member: "busy"}, new(protocol.Claim), nil)
+	}
+	if told(0) {
+		t.Fatal("set-up: the caller does not wait")
+	}
+	c.Step(clock, "A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{settled(e, protocol.Refunded)}})
+	if !told(0) {
+		t.Error("it still does")
 	}
 }
