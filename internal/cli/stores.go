@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"strings"
 
@@ -82,13 +81,11 @@ func takeBackup(cmd *cobra.Command, c *config.Node, place string) (backup.Result
 	if err = errors.Join(err, unopened); err != nil {
 		return backup.Result{}, err
 	}
-	return backup.Send(c, store, func() error {
+	return backup.Send(c, store, func(copied archive.View) error {
 		if archived == nil {
 			return nil
-		} else if _, err := moveOf(c, c.ArchiveFolder(), archived, false).Run(); !errors.Is(err, fs.ErrNotExist) {
-			return err
 		}
-		return nil
+		return moveOf(c, c.ArchiveFolder(), archived, false).StoreBehind(copied)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
+	"example.com/relay/internal/ledger/native/archive"
 	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/internal/ledger/native/store"
 	"example.com/relay/internal/ledger/replication/raftlog"
@@ -123,19 +124,22 @@ type EarlierBackup struct {
 }
 
 // CheckBackup opens a copy of a data folder as a restore would. It must have an earlier backup's head, or have declared its loss.
-// It returns how far the copy goes, and how far that is known to be committed.
-func CheckBackup(c *config.Node, fs vfs.FS, folder string, earlier EarlierBackup) (end, sure protocol.Head, err error) {
+// It returns how far the copy goes, and how far that is known to be committed. Its view, which has no log, says what it needs of an archive.
+func CheckBackup(c *config.Node, fs vfs.FS, folder string, earlier EarlierBackup) (end, sure protocol.Head, view archive.View, err error) {
 	if err := checkSettings(c); err != nil {
-		return end, sure, err
+		return end, sure, view, err
 	}
 	b, err := openBackup(c, fs, folder)
 	if err != nil {
-		return end, sure, err
+		return end, sure, view, err
 	}
+	b.name, b.key = c.Name, c.Key
+	view = b.archiveView()
+	view.Log = nil
 	if err = b.mayReplace(earlier); err == nil {
 		_, err = b.checkWhole(earlier.Shares)
 	}
-	return b.end(), b.sure, errors.Join(err, b.Close())
+	return b.end(), b.sure, view, errors.Join(err, b.Close())
 }
 
 func (b *backup) mayReplace(earlier EarlierBackup) error {

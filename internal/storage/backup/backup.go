@@ -83,7 +83,7 @@ func Take(c *config.Node, folder string) (r Result, err error) {
 		}
 	}
 	var sure protocol.Head
-	if r.Head, sure, err = ledger.CheckBackup(c, vfs.Default, next, earlier); err != nil {
+	if r.Head, sure, _, err = ledger.CheckBackup(c, vfs.Default, next, earlier); err != nil {
 		return r, fmt.Errorf("checking the copy: %w", err)
 	}
 	if err := writeHead(copied.to, sure, copied.sums, copied.number); err != nil {
@@ -116,7 +116,7 @@ func readLast(c *config.Node, folder string) (*savedHead, error) {
 	}
 	last = savedHead{}
 	if err = errors.Join(os.RemoveAll(next), borrow(current, next)); err == nil {
-		_, last.Head, err = ledger.CheckBackup(c, vfs.Default, next, ledger.EarlierBackup{})
+		_, last.Head, _, err = ledger.CheckBackup(c, vfs.Default, next, ledger.EarlierBackup{})
 	}
 	return &last, err
 }

@@ -19,6 +19,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger"
+	"example.com/relay/internal/ledger/native/archive"
 	"example.com/relay/internal/ledger/replication/superblock"
 	"example.com/relay/internal/storage/files"
 	"example.com/relay/internal/storage/objects"
@@ -84,7 +85,7 @@ func readManifest(s objects.Store, name string) (*manifest, error) {
 }
 
 // Send is Take for a store. It calls copied once the copy is made, and completes the backup only if that succeeds.
-func Send(c *config.Node, s objects.Store, copied func() error) (r Result, err error) {
+func Send(c *config.Node, s objects.Store, copied func(archive.View) error) (r Result, err error) {
 	from, err := replicaOf(c)
 	if err != nil {
 		return r, err
@@ -124,13 +125,14 @@ func Send(c *config.Node, s objects.Store, copied func() error) (r Result, err e
 		return r, err
 	}
 	earlier.Shares = func(name string) bool { return kept[filepath.Join(historyDir, name)].Object != "" }
-	if r.Head, m.Head, err = ledger.CheckBackup(c, vfs.Default, next, earlier); err != nil {
+	var view archive.View
+	if r.Head, m.Head, view, err = ledger.CheckBackup(c, vfs.Default, next, earlier); err != nil {
 		return r, fmt.Errorf("checking the copy: %w", err)
 	}
 	if err := m.send(s, copier.to, kept, &r); err != nil {
 		return r, err
 	}
-	if err := copied(); err != nil {
+	if err := copied(view); err != nil {
 		return r, err
 	}
 	text, err := json.Marshal(m)

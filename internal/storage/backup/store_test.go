@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/native/archive"
 	"example.com/relay/internal/storage/objects"
 	"example.com/relay/lab/testkit/slow"
 )
@@ -20,10 +21,10 @@ func TestABackupThatOthersHaveOvertakenLeavesThemWhole(t *testing.T) {
 	behind := *l.Node // Another replica's folder.
 	behind.Data = t.TempDir()
 	must(Take(l.Node, behind.Data))
-	_, err := Send(&behind, store, func() error {
+	_, err := Send(&behind, store, func(archive.View) error {
 		for range keptManifests + 1 {
 			l.pay(5)
-			must(Send(l.Node, store, func() error { return nil }))
+			must(Send(l.Node, store, func(archive.View) error { return nil }))
 		}
 		return nil
 	})

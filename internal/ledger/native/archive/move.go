@@ -1,7 +1,7 @@
 package archive
 
 import (
-	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,8 +23,8 @@ type Move struct {
 	Deletes bool
 }
 
-// Run returns how many volumes it has stored. It stops at the first that it cannot.
-func (m Move) Run() (stored int, _ error) {
+// Run returns how many volumes it has stored. One that is damaged does not hold up the rest, but any other failure does.
+func (m Move) Run() (stored int, damage error) {
 	if err := storeSheets(m.Disk, m.Disk.PathJoin(m.Folder, sheetsFolder), m.Store, nil, false); err != nil {
 		return 0, err
 	}
@@ -62,8 +62,10 @@ func (m Move) Run() (stored int, _ error) {
 		if err == nil {
 			stored++
 		} else if left, unknown := files.Exists(m.Disk, m.Disk.PathJoin(m.Folder, v.Name)); left || unknown != nil { // Or its replica has just shipped it.
-			return stored, cmp.Or(err, unknown)
+			if damage = errors.Join(damage, err); !unsealed(err) {
+				return stored, damage
+			}
 		}
 	}
-	return stored, nil
+	return stored, damage
 }

@@ -81,13 +81,18 @@ func clip(cursor uint64, eras protocol.Lineage) uint64 {
 
 // list leaves out what the volumes have of a history that was abandoned.
 func (v *View) list(shelf *segment.Archive) ([]segment.Volume, error) {
-	volumes, err := shelf.Volumes()
+	volumes, unlisted := shelf.Volumes()
+	volumes, err := v.clipAll(shelf, volumes)
+	return volumes, cmp.Or(err, unlisted)
+}
+
+func (v *View) clipAll(shelf *segment.Archive, volumes []segment.Volume) ([]segment.Volume, error) {
 	for i := range v.Eras {
-		if failed := v.clip(shelf, volumes, i); failed != nil {
-			return nil, failed
+		if err := v.clip(shelf, volumes, i); err != nil {
+			return nil, err
 		}
 	}
-	return slices.DeleteFunc(volumes, func(one segment.Volume) bool { return one.Last <= one.After }), err
+	return slices.DeleteFunc(volumes, func(one segment.Volume) bool { return one.Last <= one.After }), nil
 }
 
 // try repeats a read that is refused, once it has listed the volumes again.

@@ -214,7 +214,7 @@ func (s *shipper) whole(w *sweep, bad []string) (whole []segment.Volume, _ error
 		}
 		if !s.sealed[v.Name] {
 			switch err := s.there.CheckSeal(v, w.Signer); {
-			case errors.Is(err, fs.ErrNotExist), errors.Is(err, segment.ErrDamaged), errors.Is(err, segment.ErrUnproven), errors.Is(err, wire.ErrTooNew):
+			case unsealed(err):
 				continue
 			case err != nil:
 				maps.Copy(s.sealed, sealed)
@@ -225,6 +225,11 @@ func (s *shipper) whole(w *sweep, bad []string) (whole []segment.Volume, _ error
 	}
 	s.sealed = sealed
 	return whole, nil
+}
+
+// unsealed reports whether an error of CheckSeal is the volume's own fault, and not its store's.
+func unsealed(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, segment.ErrDamaged) || errors.Is(err, segment.ErrUnproven) || errors.Is(err, wire.ErrTooNew)
 }
 
 // ship stores or deletes the oldest few volumes for which that is due. One that fails does not hold up the rest, unless the store is at fault.
