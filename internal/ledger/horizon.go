@@ -59,6 +59,9 @@ func (r *Replica) archiveView() archive.View {
 	if len(v.Eras) > 0 { // A restore keeps the first.
 		v.Signer.History = v.Eras[0].ID.String()
 	}
+	for _, era := range v.Eras {
+		v.Signer.Lineage = append(v.Signer.Lineage, era.ID.String())
+	}
 	if era := v.Eras.Current(); era.Restored() {
 		v.Signer.Era = era.ID.String()
 	}

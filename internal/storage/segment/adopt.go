@@ -14,7 +14,7 @@ import (
 // about a volume since is in a hidden folder of the archive, with a file for each. So it outlasts a trip to tape.
 const adoptedFolder = ".adopted"
 
-// ErrUnproven is the error for a volume whose seal names no history, and that has not been adopted.
+// ErrUnproven is the error for a volume whose seal names no history, or an era that is not in the reader's lineage, and that has not been adopted.
 var ErrUnproven = errors.New("nothing ties it to this history")
 
 // An Adoption says that a volume is of some history, and is as good as one that was sealed in an era of that, unless Era is empty.
@@ -63,11 +63,16 @@ func (a *Archive) adoption(volume, history string) (how Adoption, _ error) {
 
 func (a *Archive) provenSeal(v Volume, reader Signer) (*seal, error) {
 	s, err := a.ownSeal(a.volume(v.Name), v.Name, reader)
-	if err != nil || strings.Contains(s.Subject, inHistory) {
+	if err != nil {
 		return s, err
 	}
+	_, era, restored := strings.Cut(s.Subject, inEra)
+	foreign := restored && !reader.Knows(era)
+	if !foreign && strings.Contains(s.Subject, inHistory) {
+		return s, nil
+	}
 	how, err := a.adoption(v.Name, reader.History)
-	if err == nil && how.History != reader.History {
+	if err == nil && (how.History != reader.History || foreign && !reader.Knows(how.Era)) {
 		err = fmt.Errorf("%s: %w", a.path(v.Name), ErrUnproven)
 	}
 	return s, err

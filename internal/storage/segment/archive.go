@@ -132,7 +132,12 @@ type Signer struct {
 	History string
 	// Era, unless empty, follows that in turn, and says after which restore the volume was sealed.
 	Era string
+	// Lineage, unless nil, has the eras that lead to the present one. What was sealed in any other may be of a history that has branched off.
+	Lineage []string
 }
+
+// Knows reports whether an era that a seal or an adoption names leads to the present one, as far as the node can tell.
+func (s *Signer) Knows(era string) bool { return s.Lineage == nil || slices.Contains(s.Lineage, era) }
 
 const inHistory, inEra = " in the history ", ", era "
 

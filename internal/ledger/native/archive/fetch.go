@@ -63,7 +63,7 @@ func (k *Keeper) askPeer(at segment.Place) {
 		}
 		k.stage, k.rest = resting, restTicks
 		if k.unproven > 0 {
-			k.complain(`some volumes of an earlier release are not read, since nothing shows that they are this ledger's: bring back any later ones that were moved away, or else run "relay archive adopt"`, k.lacks)
+			k.complain(`some volumes of an earlier release or an abandoned era are not read, since nothing shows that they are this ledger's: bring back any later ones that were moved away, or else run "relay archive adopt"`, k.lacks)
 		}
 		k.complain("the archive has never had some cursors, and no other replica has them now: bring those volumes here, or if they are safe elsewhere, remove the file "+lacksFile, k.lacks)
 		return

@@ -4,6 +4,10 @@ import (
 	"example.com/relay/internal/storage/segment"
 )
 
+// mostChanges is far more than one volume can have. A restore passes over a cursor for each microsecond,
+// so this shows an era's beginning where a seal of format 4.2 does not name it.
+const mostChanges = 1 << 32
+
 // clip ends each volume before what one era may have given up.
 //
 // The end of a backup's log may never have been committed. The lost history then gave the same cursors to other changes.
@@ -19,7 +23,11 @@ func (v *View) clip(shelf *segment.Archive, volumes []segment.Volume, era int) e
 	for i := range volumes {
 		one := &volumes[i]
 		if e.Last < one.Last && one.Last <= e.Cursor {
-			one.Last = sure
+			if era > 0 && one.Last > max(one.After, v.Eras[era-1].Cursor)+mostChanges {
+				one.Last = one.After // It leaps to the cursors of an abandoned era, which may have branched off long before ours.
+			} else {
+				one.Last = sure
+			}
 		}
 		if one.Last <= sure || one.After >= e.Last {
 			continue

@@ -15,7 +15,8 @@ import (
 )
 
 // A volume that an earlier release left may be a trial's, or have what a restore gave up, and its seal does not say.
-// It is not read until it is proven, in one of three ways:
+// One that was sealed in an era that is not in the lineage, by a drill or by a restore that was abandoned, is true only up to where that branched off.
+// Neither is read until it is proven, in one of three ways:
 //
 //   - A digest covers all the history before it. So a volume is proven if the replica's store, or a proven volume, follows from it.
 //   - A peer offers a volume of the same name, which has that digest in it. Peers offer only what is proven.
@@ -29,7 +30,8 @@ const unprovenFile = ".unproven"
 // A proof says how far a volume can be believed.
 type proof struct {
 	segment.Provenance
-	sound bool // Its seal is.
+	sound   bool // Its seal is.
+	foreign bool // That names an era which is not in the lineage.
 	// The latest eras, by their places, in which it is known to be true, and in which the operator says so. Each is -1 if there is none.
 	era, vouched int
 }
@@ -39,10 +41,13 @@ func (v *View) proofOf(shelf *segment.Archive, one segment.Volume) (proof, error
 	if errors.Is(err, segment.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
 		return proof{era: -1, vouched: -1}, nil // It is never read.
 	}
-	found, adopted := proof{p, true, -1, -1}, p.Adopted.History != ""
+	found, tied := proof{p, true, p.Era != "" && !v.Signer.Knows(p.Era), -1, -1}, p.Named || p.Adopted.History != ""
+	if found.foreign {
+		tied = v.Signer.Knows(p.Adopted.Era)
+	}
 	for i, e := range v.Eras {
 		id := e.ID.String()
-		if (p.Named || adopted) && (i == 0 || one.Last > e.Cursor) || id == p.Era || id == p.Adopted.Era && !p.Adopted.Vouched {
+		if tied && (i == 0 || one.Last > e.Cursor) || id == p.Era || id == p.Adopted.Era && !p.Adopted.Vouched {
 			found.era = i
 		}
 		if id == p.Adopted.Era && p.Adopted.Vouched {
@@ -54,7 +59,8 @@ func (v *View) proofOf(shelf *segment.Archive, one segment.Volume) (proof, error
 
 // doubt returns the cursors for which a volume is not read, only because it is unproven.
 func (v *View) doubt(one segment.Volume, p proof) span {
-	if !p.sound {
+	// One that goes on into another era's own cursors is false, so not even the operator may vouch for it.
+	if !p.sound || p.foreign && p.era < 0 && (one.Last > v.From || clip(one.Last, v.Eras) != one.Last) {
 		return span{}
 	} else if p.era < 0 {
 		return span{one.After, one.Last}
