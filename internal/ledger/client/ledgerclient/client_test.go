@@ -256,3 +256,51 @@ func TestOneStallIsForgivenAndASecondIsNot(t *testing.T) {
 		}
 	}
 }
+
+// The ledger keeps as many of a caller's reads waiting for its archive as it does here, and refuses the rest.
+func TestOldKeysThatWaitForTheArchiveLeaveRoomForOtherReads(t *testing.T) {
+	const now protocol.Instant = 1e15
+	const waiting, flood = 1024 + 64, 10_000
+	var out node.Outbox
+	c := New(&config.Ledger{Replicas: []string{"L/0"}}, &out)
+	c.Step(now, "L/0", &protocol.Leading{Term: 1})
+	answered := 0
+	for range flood {
+		c.Do(now, &protocol.Find{Payer: "old"}, func(*protocol.Reply) { answered++ })
+	}
+	var kept []*protocol.Request
+	serve := func(at protocol.Instant, slow bool) {
+		for sent := true; sent; {
+			c.Ready(at)
+			sent = false
+			for _, e := range out.Take().Send {
+				r, ok := e.Message.(*protocol.Request)
+				if !ok {
+					continue
+				}
+				sent = true
+				switch find, ok := r.Body.(*protocol.Find); {
+				case !slow || !ok || find.Payer != "old":
+					c.Step(at, "L/0", &protocol.Reply{Tag: r.Tag})
+				case len(kept) < waiting:
+					kept = append(kept, r)
+				default:
+					c.Step(at, "L/0", &protocol.Reply{Tag: r.Tag, Refusal: protocol.Busy})
+				}
+			}
+		}
+	}
+	serve(now, true)
+	others := 0
+	c.Do(now, &protocol.GetBalance{Account: "new"}, func(*protocol.Reply) { others++ })
+	c.Do(now, &protocol.Find{Payer: "new"}, func(*protocol.Reply) { others++ })
+	if serve(now, true); others != 2 {
+		t.Errorf("%d of another account's 2 reads are answered", others)
+	}
+	for _, r := range kept {
+		c.Step(now, "L/0", &protocol.Reply{Tag: r.Tag})
+	}
+	if serve(now.Add(busyPause), false); answered != flood || c.Pending() > 0 {
+		t.Errorf("once the archive is quick, %d are answered, and %d are pending", answered, c.Pending())
+	}
+}

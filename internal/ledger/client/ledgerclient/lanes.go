@@ -90,6 +90,25 @@ func laneByAge(now, t protocol.Instant) int {
 	return reads
 }
 
+// mayRecall reports whether a request is among the reads that payments wait for, and yet may need the archive.
+// Most keys have no time in them, and a ledger's horizon may be short, so only the ledger can tell.
+func (r *request) mayRecall() bool {
+	switch r.body.(type) {
+	case *protocol.Find, *protocol.Probe:
+		return r.lane == reads
+	}
+	return false
+}
+
+// demote moves one of those that the ledger has refused as Busy. A ledger keeps only about half a window of
+// a member's reads waiting for its archive, and refuses the rest. So they leave the other half free, however slow that is.
+func (c *Client) demote(r *request) {
+	c.end(r)
+	r.lane = recalls
+	c.lanes[recalls].waiting.Push(r, r.cost, r.party.Member, r.party.Account)
+	c.queued++
+}
+
 // timed reports whether a request's wait shows that the ledger is slow. Anyone can make us
 // send voids and hand-backs by the thousand, and the ledger serves all else past them.
 // Executions are asked for whenever there is no leader, as before a ledger has first started. Any Find may need the archive, which holds up no payment.

@@ -212,7 +212,11 @@ func (c *Client) reply(tag uint64, m *protocol.Reply) {
 	}
 	c.line.window.Read(c.now, r.place)
 	if m.Refusal == protocol.Busy {
-		c.again.Add(c.now, r.tag)
+		if r.mayRecall() {
+			c.demote(r)
+		} else {
+			c.again.Add(c.now, r.tag)
+		}
 		return
 	}
 	if c.fence.refuses(r, m) {

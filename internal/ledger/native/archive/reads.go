@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	maxWaiting  = 1024 // For each caller. One of its accounts may have half.
+	maxWaiting  = 1024 // For each caller, and well under a ledgerclient's window of reads. One of its accounts may have half.
 	readsPerJob = 64
 	opensPerJob = 16 // A job that has opened so many volumes begins no further read.
 	hungTicks   = 100
