@@ -74,11 +74,25 @@ func (d *disk) acquire() (err error) {
 	return nil
 }
 
-func (d *disk) open() (err error) {
-	if marked, err := d.has(currentDir, corruptFile); err != nil {
-		return err
-	} else if marked {
+func (d *disk) checkUnmarked() error {
+	marked, err := d.has(currentDir, corruptFile)
+	if marked {
 		return fmt.Errorf("%w: a read found that before this start, and left the file %s", store.ErrCorrupt, corruptFile)
+	}
+	return err
+}
+
+// pastMending tells a lone replica's operator what to do about an error, if that is corruption.
+func pastMending(err error) error {
+	if !errors.Is(err, store.ErrCorrupt) {
+		return err
+	}
+	return fmt.Errorf(`%w: a lone replica cannot mend that: see "Restore a ledger from a backup" in the ledger's guide`, err)
+}
+
+func (d *disk) open() (err error) {
+	if err := d.checkUnmarked(); err != nil {
+		return err
 	}
 	copied, err := d.has(currentDir, BackupHeadFile)
 	if copied {

@@ -23,7 +23,9 @@ func Check(c *config.Node, disks vfs.FS) error {
 	}
 	d := disk{fs: disks, root: c.Resolve(c.Data)}
 	if len(c.Network.Ledger(c.Self().Ledger).Replicas) == 1 {
-		if err := d.checkFounded(); err != nil {
+		if err := d.checkUnmarked(); err != nil {
+			return fmt.Errorf("%s: %w", d.root, pastMending(err))
+		} else if err := d.checkFounded(); err != nil {
 			return fmt.Errorf("%s: %w", d.root, err)
 		}
 	}

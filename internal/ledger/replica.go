@@ -187,7 +187,7 @@ func (r *Replica) load(genesis protocol.Hash) (b superblock.Block, err error) {
 	case !errors.Is(err, store.ErrCorrupt):
 	case lone:
 		// It has nobody to copy from or compare with, and must not start again from genesis.
-		err = fmt.Errorf(`%w: a lone replica cannot mend that: see "Restore a ledger from a backup" in the ledger's guide`, err)
+		err = pastMending(err)
 	default:
 		b, err = r.startAfresh(genesis, err)
 	}
