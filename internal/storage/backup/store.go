@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -54,18 +55,22 @@ type storedFile struct {
 
 func numbered(number uint64) string { return fmt.Sprintf("%012d", number) }
 
+// checkOwn refuses a prefix that may have been named by mistake, since a backup deletes objects there. A restore only reads.
+func checkOwn(s objects.Store) error {
+	top, err := s.List("")
+	if err == nil && slices.ContainsFunc(top, func(e objects.Entry) bool { return e.Name != manifestsDir && e.Name != objectsDir }) {
+		return fmt.Errorf(`%s has something that "relay ledger backup" did not put there: name a prefix of its own`, s.URL())
+	}
+	return err
+}
+
 // manifests returns the names of a store's, in order.
 func manifests(s objects.Store) (names []string, _ error) {
-	top, err := s.List("")
-	if err != nil {
-		return nil, err
-	}
-	if slices.ContainsFunc(top, func(e objects.Entry) bool { return e.Name != manifestsDir && e.Name != objectsDir }) {
-		return nil, fmt.Errorf(`%s has something that "relay ledger backup" did not put there: name a prefix of its own`, s.URL())
-	}
 	entries, err := s.List(manifestsDir)
 	for _, e := range entries {
-		names = append(names, e.Name)
+		if number, err := strconv.ParseUint(e.Name, 10, 64); err == nil && e.Name == numbered(number) {
+			names = append(names, e.Name)
+		}
 	}
 	return names, err
 }
@@ -99,7 +104,7 @@ func Send(c *config.Node, s objects.Store, copied func(archive.View) error) (r R
 	tidy := func() error { return errors.Join(os.RemoveAll(next), os.RemoveAll(earlierDir)) }
 	defer func() { err = errors.Join(err, tidy(), release()) }()
 	names, err := manifests(s)
-	if err = errors.Join(err, tidy()); err != nil {
+	if err = errors.Join(cmp.Or(err, checkOwn(s)), tidy()); err != nil {
 		return r, err
 	}
 	last, earlier := new(manifest), ledger.EarlierBackup{}

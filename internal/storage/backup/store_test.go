@@ -2,6 +2,7 @@ package backup
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,5 +37,21 @@ func TestABackupThatOthersHaveOvertakenLeavesThemWhole(t *testing.T) {
 	must(Verify(folder))
 	if got := transfersIn(t, must(Find(folder))); got != l.confirmed.Load() {
 		t.Errorf("the latest backup has %d transfers", got)
+	}
+}
+
+func TestAStrayObjectBlocksNoRestore(t *testing.T) {
+	t.Parallel()
+	store := must(objects.Open(t.Context(), "file://"+t.TempDir(), config.Store{}, vfs.Default))
+	l := newLone(t).start()
+	l.pay(3)
+	must(Send(l.Node, store, func(archive.View) error { return nil }))
+	for _, name := range []string{"README", manifestsDir + "/README"} {
+		check(store.Put(name, strings.NewReader("notes"), 5))
+		folder := filepath.Join(t.TempDir(), "fetched")
+		if err := Fetch(store, folder); err != nil {
+			t.Fatalf("beside %s: %v", name, err)
+		}
+		must(Verify(folder))
 	}
 }
