@@ -32,14 +32,15 @@ func verifyArchiveCommand() *cobra.Command {
 of place. Name each folder to which parts of it have been moved, too. It writes
 nothing, and for a folder it needs no configuration and no network.
 
-An archive cannot show that its last volumes are missing. To find that too, give
---through the cursor that its replica's status has as "archived".
+An archive cannot show that its last volumes are missing, so it passes only with
+--through. Give the cursor that its replica's status has as "archived", or 0 to
+check only what is there.
 
 For a notary's archive, trust each member of its committees. --after and --through
 then take deadlines, as they are in the names of its files. Every committee must
 reach --through. Give it as COMMITTEE=DEADLINE for one that ended sooner, and
 to find that a committee is missing altogether.`,
-		Example: "  relay archive verify kenya.a/data/archive /mnt/cold/kenya --trust kenya=5f0c...",
+		Example: "  relay archive verify kenya.a/data/archive /mnt/cold/kenya --trust kenya=5f0c... --through 81442",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, folders []string) error {
 			for _, text := range trusted {
@@ -81,6 +82,10 @@ to find that a committee is missing altogether.`,
 			}
 			if found.Volumes == 0 && len(closings) > 0 && retention > 0 {
 				return usageError{errors.New("--retention is for a ledger's archive, and this is a notary's")}
+			}
+			if len(ends) == 0 && (found.Volumes > 0 || len(closings) > 0) {
+				return usageError{errors.New(`what is there is sound, but its end may be missing: give --through the cursor that the replica's status has as "archived", ` +
+					`or a deadline that a notary's closings must reach, or 0 to check only what is there`)}
 			}
 			if printClosings(cmd.OutOrStdout(), closings); found.Volumes == 0 && len(closings) > 0 {
 				return nil

@@ -120,7 +120,7 @@ func (t stored) verify(firm, member string, phrases ...string) {
 	for _, name := range append([]string{"A/0", "A/1", "A/2"}, storedNotaries...) {
 		line += " --trust " + t.n.Directory.Member(name).Identity().String()
 	}
-	t.run(line, phrases...)
+	t.run(line+" --through 0", phrases...)
 }
 
 const firstPayment = "relay pay A:1 B:1 10 --mode atomic --deadline 5s --max-cost 20 --key first --memo the-first"

@@ -128,7 +128,7 @@ func TestTheBackupsAndArchivesOfAnEarlierReleaseStayInUse(t *testing.T) {
 
 func (u *user) useBackupsAndArchives() {
 	t, dir := u.T, u.Dir
-	verifyArchive := []string{"archive", "verify"}
+	verifyArchive := []string{"archive", "verify", "--through", "0"}
 	for _, n := range u.Nodes() {
 		verifyArchive = append(verifyArchive, "--trust", u.Directory.Member(n.Name).Identity().String())
 	}
