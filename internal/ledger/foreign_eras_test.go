@@ -118,6 +118,15 @@ func TestAVolumeOfAnAbandonedEraHidesNoPaymentThoughItsSealNamesNoEra(t *testing
 	c.member("wallet").wantHistory("1", want)
 }
 
+func TestAVolumeThatNamesNoEraHidesNoPaymentThoughItsEraBeganSoonAfterAnother(t *testing.T) {
+	bugs.Open(t, 7319, bugs.Always)
+	c := forgetful(t, 1, 0)
+	c.editView = func(v *archive.View) { v.Signer.Era = "" }
+	c.serveFrom(c.up().leader().backUp())
+	want := c.restoreOlderThenNewer(time.Second)
+	c.member("wallet").wantHistory("1", want)
+}
+
 // The abandoned era has sealed again some volumes that the newer backup no longer has at hand.
 func TestAVolumeOfAnAbandonedEraIsReadIfTheHistoryFollowsFromIt(t *testing.T) {
 	t.Parallel()

@@ -12,6 +12,6 @@
 
 **The fix** is that of [7313](7313-a-drill-hides-the-ledgers-payments.md). A seal of format 4.2 names no era, so there the reader goes by the name. It leaves out a volume that ends among the cursors that a restore passed over, if that spans more than 2^32 cursors of the parent era, which only another era's beginning can do.
 
-**Cost.** As for 7313. If the parent era itself began with a restore, and the abandoned one within 72 minutes of that, a seal of format 4.2 shows no such span, and the volume is still believed.
+**Cost.** As for 7313. [One case](7319-an-old-seal-hides-an-abandoned-era.md) of those old seals is left.
 
 **Why it was missed.** We know of no run of the simulator, `lab/life` or `lab/check` that keeps an abandoned era's volumes for a restore from a newer backup. The audit reads the same volumes.
