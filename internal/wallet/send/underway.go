@@ -43,6 +43,17 @@ func (s *Sender) UnderWay(account string) client.UnderWay {
 	return list
 }
 
+// FromPool lists, in no order, every order of a pooled account that has not ended. One that has not been answered may be paid all the same.
+func (s *Sender) FromPool() []client.Payment {
+	found := []client.Payment{}
+	for _, p := range s.payments {
+		if s.home.InPool(p.Order.Sender) {
+			found = append(found, s.waiting(p))
+		}
+	}
+	return found
+}
+
 // Ordering reports which of some accounts have orders that have not ended. It does not know until the sweep has.
 func (s *Sender) Ordering(accounts []string) (_ map[string]bool, known bool) {
 	ordering := make(map[string]bool, len(accounts))
