@@ -14,6 +14,13 @@ func (c *Client) Repost(ctx context.Context, after uint64) (Repost, error) {
 	return call[Repost](ctx, c, "POST", "/bank/reposts", Repost{After: after})
 }
 
+// PooledOrders lists every order of a pooled account that has not ended, even if it has not been answered. A core that has been
+// restored may have approved any of them. If this is read before a Repost, no payment is missing from both. It needs the provider's token.
+func (c *Client) PooledOrders(ctx context.Context) ([]Payment, error) {
+	list, err := call[UnderWay](ctx, c, "GET", "/bank/orders", nil)
+	return list.Payments, err
+}
+
 // A BankStatus says how a wallet's requests to its bank's core have fared since it started.
 type BankStatus struct {
 	Answered  uint64 `json:"answered"`

@@ -100,11 +100,9 @@ func (t *term) tryToCatchUp() error {
 		return err
 	}
 	// This comes first, so that a payment which ends meanwhile is in one or the other.
-	underWay, err := wallet.UnderWay(ctx, "")
+	underWay, err := wallet.PooledOrders(ctx)
 	if err != nil {
 		return err
-	} else if underWay.Count > len(underWay.Payments) {
-		return fmt.Errorf("it has %d payments under way, which is more than it lists", underWay.Count)
 	}
 	book, _ := t.state()
 	for done := (client.Repost{After: max(book.Cursor, 1) - 1, More: true}); done.More; {
@@ -118,12 +116,12 @@ func (t *term) tryToCatchUp() error {
 		}
 	}
 	var keys []string
-	for _, p := range underWay.Payments {
+	for _, p := range underWay {
 		keys = append(keys, strings.ReplaceAll(p.Key, "\x00", "")) // No row has that character.
 	}
 	return t.step(payments(keys...), func(r *clearing.Round) {
-		for i := range underWay.Payments {
-			r.Adopt(&underWay.Payments[i])
+		for i := range underWay {
+			r.Adopt(&underWay[i])
 		}
 		r.Book.Founded, r.Current = true, true
 	})

@@ -48,6 +48,10 @@ func (c core) InTurn(ctx context.Context, f func()) error {
 	return c.shell.Post(ctx, wallet.Call(func(*wallet.Wallet) { f() }))
 }
 
+func (s *server) pooledOrders(r *request) (any, error) {
+	return s.listOrders(r, func(w *wallet.Wallet, done wallet.Answer[client.UnderWay]) { done(w.PooledOrders()) })
+}
+
 func (s *server) repost(r *request) (any, error) {
 	var from client.Repost
 	if err := r.decode(&from); err != nil {

@@ -624,6 +624,23 @@ paths:
         "200": {description: The data., content: {application/json: {schema: {$ref: "#/components/schemas/Originator"}}}}
         4XX: {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/bank/orders:
+    get:
+      operationId: listPooledOrders
+      summary: List every order of a pooled account that has not ended, as the bank's core needs when it has been restored.
+      description: It needs the provider's token. Each order is shown as it was given, even if it has not been answered, since the core may have approved it.
+      responses:
+        "200":
+          description: All of them, in no order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  payments: {type: array, items: {$ref: "#/components/schemas/Payment"}}
+                  count: {type: integer}
+        4XX: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/bank/reposts:
     post:
       operationId: repost

@@ -63,6 +63,7 @@ func (s *server) handlers() map[string]handler {
 		"POST /v1/accounts/{account}/withdrawals": forProvider(s.inOneEra(s.withdraw)),
 		"GET /v1/export":                          forProvider(s.export),
 		"GET /v1/audit":                           forProvider(s.audit),
+		"GET /v1/bank/orders":                     forProvider(s.pooledOrders),
 		"POST /v1/bank/reposts":                   forProvider(s.repost),
 		"GET /v1/tokens":                          forProvider(s.listTokens),
 		"POST /v1/tokens":                         forProvider(s.inOneEra(s.issueNamedToken)),
