@@ -211,19 +211,14 @@ func refusedAs(err error, codes ...string) bool {
 
 // price sets the least that an order may deliver: by the hub's rate if it has given one, and otherwise by a quote less the margin.
 func (s *setup) price(ctx context.Context, order *client.Order, rate string, ours client.Ledger) error {
-	asked := client.Order{Sender: order.Sender, Receiver: order.Receiver, Send: order.Send, Mode: order.Mode}
-	var quote client.Quote
-	var err error
-	if order.Returns != "" { // With no receiver, the wallet reads the original.
-		quote, err = s.wallet.Quote(ctx, client.Order{Sender: order.Sender, Send: order.Send, Mode: order.Mode, Returns: order.Returns})
-		if refusedAs(err, "no_original", "too_old") {
-			order.Returns = "" // It is beyond the horizon, and goes as an ordinary payment.
-		}
+	asked := client.Order{Sender: order.Sender, Send: order.Send, Mode: order.Mode, Returns: order.Returns}
+	if order.Returns == "" { // With no receiver, the wallet reads the original.
+		asked.Receiver = order.Receiver
 	}
-	if order.Returns == "" {
-		quote, err = s.wallet.Quote(ctx, asked)
-	}
-	if err != nil {
+	quote, err := s.wallet.Quote(ctx, asked)
+	if order.Returns != "" && refusedAs(err, "no_original", "too_old") { // As an ordinary payment, it could reach another holder of the account.
+		return &client.Error{Code: "no_original", Message: "the payment is beyond the ledger's horizon, or its account has been closed, so it cannot be returned"}
+	} else if err != nil {
 		return err
 	}
 	least, given := new(big.Rat).SetString(rate)

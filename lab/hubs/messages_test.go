@@ -261,27 +261,30 @@ func TestAPlainWalletPaysAnIBANAndGetsAReturn(t *testing.T) {
 	w.audit()
 }
 
-func TestAReturnFromBeyondTheHorizonIsStillAReturn(t *testing.T) {
+// Only a return is bound to the holder who made its original. An ordinary payment would go to whoever has the account now.
+func TestAReturnFromBeyondTheHorizonDoesNotPayTheNextHolder(t *testing.T) {
 	slow.Heavy(t)
 	w := newWorld(t, options{horizon: 3 * time.Second})
-	uetr, message := transfer()
-	w.a.end(message, "ACSC")
-	txID := w.b.hears("CdtTrfTxInf", uetr).Get("PmtId/TxId")
-	var id string
-	w.check(w.b.sql(`SELECT record->>'id' FROM payments WHERE name = 'in-`+txID+`'`, &id))
+	w.relay("accounts", "open", "A:shop")
+	w.relay("issue", "A:shop", "10.02")
+	paid := w.a.order(client.Order{Sender: "A:shop", Receiver: "B:" + isotest.Creditor, Amount: 1000, MaxCost: 1002})
+	uetr := w.b.hears("CdtTrfTxInf", paid.ID[:32]).Get("PmtId/UETR")
+	w.audit()
+	w.relay("accounts", "close", "A:shop")
+	w.relay("accounts", "reopen", "A:shop")
 	w.eventually(func() error {
 		w.b.order(client.Order{Sender: "B:1", Receiver: "B:2", Amount: 1, MaxCost: 1}) // A ledger's time passes with its changes.
-		if _, err := w.b.wallet().Quote(t.Context(), client.Order{Sender: "B:" + isotest.Creditor, Returns: id, Send: 100}); err == nil {
-			return errors.New("the payment can still be returned")
+		_, err := w.b.wallet().Quote(t.Context(), client.Order{Sender: "B:" + isotest.Creditor, Returns: paid.ID, Send: 100})
+		if refusal, _ := err.(*client.Error); refusal == nil || refusal.Code != "no_original" && refusal.Code != "too_old" {
+			return fmt.Errorf("the quote of a return gets %v", err)
 		}
 		return nil
 	})
-	w.b.end(isotest.Return("R1", uetr, txID, "USD", "12.48", time.Now()), "ACSC")
-	if tx := w.a.hears("TxInf", uetr); tx.Get("RtrdIntrBkSttlmAmt")+tx.Get("RtrRsnInf/Rsn/Cd") != "12.46MD06" {
-		t.Errorf("it comes back as %v", tx.Value())
-	}
-	w.b.end(isotest.Return("R2", uetr, txID, "USD", "0.05", time.Now()), "RJCT AM09")
+	w.b.end(isotest.Return("R1", uetr, paid.ID[:32], "USD", "10.00", time.Now()), "RJCT AG09")
 	w.audit()
+	if next, err := w.a.wallet().Account(t.Context(), "A:shop"); err != nil || next.Available != 0 {
+		t.Errorf("the next holder has %d (%v)", next.Available, err)
+	}
 }
 
 func TestAqBankingReadsTheDaysStatement(t *testing.T) {
