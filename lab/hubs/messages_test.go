@@ -287,6 +287,27 @@ func TestAReturnFromBeyondTheHorizonDoesNotPayTheNextHolder(t *testing.T) {
 	}
 }
 
+func TestAReturnCanBeReturnedAndAMemoMakesNoReturn(t *testing.T) {
+	slow.Heavy(t)
+	w := newWorld(t, options{})
+	uetr, message := transfer()
+	w.a.end(message, "ACSC")
+	w.audit()
+	w.b.end(isotest.Return("R1", uetr, w.b.hears("CdtTrfTxInf", uetr).Get("PmtId/TxId"), "USD", "6.00", time.Now()), "ACSC")
+	w.audit()
+	w.a.end(isotest.Return("R2", uetr, w.a.hears("TxInf", uetr).Get("RtrId"), "EUR", "5.98", time.Now()), "ACSC")
+	if tx := w.b.hears("TxInf", uetr); tx.Get("OrgnlTxId") != "R1" || tx.Get("RtrdIntrBkSttlmAmt") != "5.96" {
+		t.Errorf("the return comes back as %v", tx.Value())
+	}
+
+	first, err := w.a.wallet().Payment(t.Context(), "A:"+isotest.Debtor, uetr)
+	w.check(err)
+	other, message := transfer()
+	message = strings.NewReplacer(isotest.Debtor, isotest.Creditor, isotest.Creditor, isotest.Debtor, "EUR", "USD", "AAAADEFF", "BBBBGB2L", "BBBBGB2L", "AAAADEFF").Replace(message)
+	w.b.crosses(other, isotest.Set(message, "RmtInf", "<Ustrd>Return of "+first.ID+"</Ustrd>"))
+	w.audit()
+}
+
 func TestAqBankingReadsTheDaysStatement(t *testing.T) {
 	slow.Heavy(t)
 	if _, err := exec.LookPath("aqbanking-cli"); err != nil {

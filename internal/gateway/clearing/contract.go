@@ -1,7 +1,6 @@
 package clearing
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 
@@ -18,15 +17,17 @@ func NeedsOf(calls []banking.Call) (n Needs) {
 			continue
 		}
 		n.Ends, n.Payments = append(n.Ends, c.ID), append(n.Payments, nameOf(c))
-		if id := originalOf(c); id != "" && c.Incoming {
-			n.Aliases = append(n.Aliases, paid(id))
+		if c.Returns != "" && c.Incoming {
+			n.Aliases = append(n.Aliases, paid(c.Returns))
+		}
+		if uetr := returnedUETR(c); uetr != "" { // What it sends back may be a return, which has no other alias.
+			n.Aliases = append(n.Aliases, returnsOf(uetr))
 		}
 	}
 	return n
 }
 
-func txIDOf(c *banking.Call) string     { return fmt.Sprintf("%.32s", c.Payment) }
-func originalOf(c *banking.Call) string { return cmp.Or(c.Returns, returned(c.Memo)) }
+func txIDOf(c *banking.Call) string { return fmt.Sprintf("%.32s", c.Payment) }
 
 func nameOf(c *banking.Call) string {
 	if c.Incoming {
@@ -75,6 +76,8 @@ func (r *Round) reserve(c *banking.Call, was End) banking.Answer {
 		return banking.Answer{Refusal: banking.KeyReused}
 	case c.Ticket == "question" && c.Amount == banking.Unpayable:
 		return declined
+	case p == nil && returnedUETR(c) != "" && r.originalOf(c) == nil: // The original's commit is on its way, or the rows are a backup's.
+		return banking.Answer{State: banking.Pending}
 	case c.Incoming && p == nil:
 		if p = r.offer(c); p == nil {
 			return declined
@@ -106,7 +109,7 @@ func seenIn(c *banking.Call) Payment {
 	if id := c.Payment; c.Incoming && len(id) >= 32 {
 		p.TxID, p.MessageID, p.UETR = txIDOf(c), txIDOf(c), id[:8]+"-"+id[8:12]+"-4"+id[13:16]+"-8"+id[17:20]+"-"+id[20:32]
 	} else if refs, ours := refsIn(c.Key); ours {
-		p.Refs, p.Returns = refs, originalOf(c)
+		p.Refs = refs
 	}
 	return p
 }

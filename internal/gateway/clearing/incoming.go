@@ -62,14 +62,26 @@ func namesEnds(tx *iso.Element, c *banking.Call) bool {
 
 // originalOf is the payment that an incoming one sends back: one of ours, between the same two accounts.
 func (r *Round) originalOf(c *banking.Call) *Payment {
-	if id := originalOf(c); id != "" {
-		for _, p := range r.aliased(paid(id)) {
-			if p.UETR != "" && p.Account == c.Account && p.Counterparty == c.Counterparty {
-				return p
-			}
+	if c.Returns == "" {
+		return nil
+	}
+	for _, p := range r.Payments {
+		if p.ID == c.Returns && !p.Incoming && p.Status == Settled && p.UETR != "" && p.Account == c.Account && p.Counterparty == c.Counterparty {
+			return p
 		}
 	}
 	return nil
+}
+
+// returnedUETR is empty unless a call offers a return that another hub has made.
+func returnedUETR(c *banking.Call) string {
+	var data struct {
+		Tx struct{ OrgnlUETR string } `json:"iso20022"`
+	}
+	if !c.Incoming || c.Returns == "" || json.Unmarshal([]byte(c.Parties), &data) != nil || !iso.UETR.Allows(data.Tx.OrgnlUETR) {
+		return ""
+	}
+	return data.Tx.OrgnlUETR
 }
 
 func (r *Round) transfer(c *banking.Call, p *Payment, data map[string]any) *iso.Element {

@@ -164,7 +164,7 @@ func (r *Round) deadlineOf(m *Message) (time.Time, *client.Error) {
 const (
 	// member is where party data has a transaction.
 	member = "iso20022"
-	// returnMemo, with the original's ID, marks a return even when it is too late for the network to take it as one.
+	// returnMemo, with the original's ID, is for people to read. Anybody can write it, so it makes nothing a return.
 	returnMemo = "Return of "
 )
 
@@ -240,7 +240,7 @@ func (r *Round) Adopt(seen *client.Payment) {
 	case !ours || !r.Settings.Customer(account):
 	case p == nil: // It has no amount, so it is not approved again.
 		r.add(Payment{
-			Name: seen.Key, Status: Pending, Account: account, Counterparty: seen.Receiver, Refs: refs, Returns: cmp.Or(seen.Returns, returned(seen.Memo)),
+			Name: seen.Key, Status: Pending, Account: account, Counterparty: seen.Receiver, Refs: refs, Returns: seen.Returns,
 			Order: &Order{Deadline: seen.Deadline}, Approved: true,
 		})
 	case !p.Final():
@@ -255,13 +255,4 @@ func refsIn(key string) (refs Refs, ours bool) {
 		refs.Kind = returnKind
 	}
 	return refs, iso.UETR.Allows(refs.UETR) && (refs.TxID == "" || iso.Ref.Allows(refs.TxID))
-}
-
-// returned is the ID of the payment that a memo claims to send back, if any.
-func returned(memo string) string {
-	var id protocol.PaymentID
-	if text, claims := strings.CutPrefix(memo, returnMemo); claims && id.UnmarshalText([]byte(text)) == nil {
-		return text
-	}
-	return ""
 }
