@@ -58,6 +58,9 @@ func (s *Standby) Ready(now protocol.Instant) node.Effects {
 	return s.out.Take()
 }
 
+// FollowGrants sets state.Follower.Grants, before the first step.
+func (s *Standby) FollowGrants(f func(id string, before, after state.View)) { s.rows.Grants = f }
+
 // Ledgers has its one client.
 func (s *Standby) Ledgers() *ledgerclient.Set { return s.ledgers }
 

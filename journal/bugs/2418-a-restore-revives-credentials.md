@@ -29,7 +29,7 @@ A standby also keeps the grants that it had followed before the new era, since t
 - *The twin.* Its memory and its files are the same in both, and no other node knows a provider's token. A plain restart on that machine would serve under the old token too, with no restore at all.
 
 So the only complete fix refuses the honest case too: every grant would end at a restore, and every wallet would have to be restarted. The guides promise otherwise, and `TestAWalletThatRunsThroughARestoreKeepsRotatedTokensEnded` needs a process that sees just what the twin sees to go on serving.
-An independent review checked this argument before the fixes above, which are the partial ones that it asked for. One copy is still not used: the file of a wallet's other node, if the one that serves has restarted since it followed those rotations.
+An independent review checked this argument before the fixes above, which are the partial ones that it asked for. One copy is still not used: the file of a wallet's other node, if the one that serves never read those rotations. It keeps on its own disk those that it did read ([7402](7402-a-rotated-token-returns-at-the-other-node.md)).
 
 **What waits, and what ends it.** No grant works after a restore until `relay confirm`. The wallet's log says that a rotated token may be back, and to have the application call first or to revoke the grant. The provider's guide has the token's file checked on every machine.
 

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/relay/internal/node"
@@ -91,6 +92,8 @@ func (s *Store) resume() {
 // A Follower keeps a Copy up to date. It takes no term, and writes nothing.
 type Follower struct {
 	Settings Settings
+	// Grants, unless nil, is shown each grant that is read, with the rows before and after. It must not block, or keep them.
+	Grants func(id string, before, after View)
 
 	ledger Ledger
 	out    *node.Outbox
@@ -178,13 +181,30 @@ func (f *Follower) takeFirst(page *protocol.Rows) {
 	f.takePage(page)
 }
 
+func (f *Follower) apply(page *protocol.Rows) bool {
+	c := f.copy
+	if f.Grants == nil || len(page.Rows) == 0 {
+		return c.apply(page)
+	}
+	before := View{table: c.table.clone(), theft: c.theft}
+	if !c.apply(page) {
+		return false
+	}
+	for _, r := range page.Rows {
+		if id, ok := strings.CutPrefix(c.keys[[nameSize]byte(r.Key)], grantRows); ok {
+			f.Grants(id, before, View{table: c.table, theft: c.theft})
+		}
+	}
+	return true
+}
+
 func (f *Follower) takePage(page *protocol.Rows) {
 	last := keyringName
 	if page.Rows = slices.DeleteFunc(page.Rows, func(r protocol.Row) bool { return bytes.Equal(r.Key, keyringName) }); len(page.Rows) > 0 {
 		last = page.Rows[len(page.Rows)-1].Key
 	}
 	switch {
-	case !f.copy.apply(page):
+	case !f.apply(page):
 		f.giveUp(retryEvery)
 	case page.More:
 		f.ask(&protocol.List{After: last}, f.takePage)
@@ -194,7 +214,7 @@ func (f *Follower) takePage(page *protocol.Rows) {
 }
 
 func (f *Follower) takeChanges(page *protocol.Rows) {
-	if !f.copy.apply(page) {
+	if !f.apply(page) {
 		f.giveUp(0)
 	} else if f.copy.sequence = page.Sequence; page.More {
 		f.pause = 0

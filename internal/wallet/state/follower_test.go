@@ -147,3 +147,31 @@ func TestAStandbyRemembersTheGrantsThatARestoreLoses(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerShowsEachChangeOfAGrant(t *testing.T) {
+	eras, settings := protocol.Lineage{{ID: protocol.EraID{1}}}, state.Settings{Keys: []protocol.Hash{{1}}}
+	ours := &line{rows: statetest.NewRows(), eras: &eras}
+	theirs := &line{rows: ours.rows, eras: &eras}
+	s, follower := state.New(settings, ours, new(node.Outbox)), state.NewFollower(settings, theirs, new(node.Outbox))
+	var shown string
+	follower.Grants = func(id string, before, after state.View) {
+		was, _ := before.Get("op/grant/" + id)
+		is, _ := after.Get("op/grant/" + id)
+		if string(was.Value) != string(is.Value) {
+			shown += id + ":" + string(was.Value) + ">" + string(is.Value) + " "
+		}
+	}
+	ours.settle(s)
+	for _, value := range []string{"old", "new"} {
+		s.Update(func(tx *state.Tx) error {
+			tx.Put("op/grant/1", []byte(value))
+			tx.Put("op/keys/1", []byte(value))
+			return nil
+		}, nil)
+		ours.settle(s)
+		theirs.rounds(200, follower.Ready)
+	}
+	if shown != "1:>old 1:old>new " {
+		t.Errorf("it has shown %q", shown)
+	}
+}

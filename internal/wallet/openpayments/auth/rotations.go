@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,6 +59,33 @@ func (s *Server) noteRotation(g *Grant) {
 		s.rotations.Add(bytes.Join([][]byte{[]byte(g.ID), s.proofOf(g.ID, encoded), encoded}, []byte(" ")))
 	}
 }
+
+// An Understudy gives a standby's file the rotations that its partner makes, since either node may be the one to serve after a restore.
+type Understudy struct {
+	File *localcopy.Notebook
+	// Provider reads the provider's token, which may change while a node stands by.
+	Provider func() (string, error)
+
+	writes sync.WaitGroup
+}
+
+// Note takes a grant that the standby has read. It does not wait for the disk.
+func (u *Understudy) Note(id string, before, after state.View) {
+	g, err := LoadGrant(after, id)
+	if err != nil || g.Suspect || !g.allowed() {
+		return
+	} else if was, err := LoadGrant(before, id); err == nil && !g.rotation().follows(was.rotation()) {
+		return
+	}
+	u.writes.Go(func() {
+		if token, err := u.Provider(); err == nil { // Otherwise this node could not serve either.
+			(&Server{tokens: Tokens{Secret: SecretOf([]byte(token))}, rotations: u.File}).noteRotation(g)
+		}
+	})
+}
+
+// Wait must come before the node opens the file again. A disk that hangs holds it up for a second at most.
+func (u *Understudy) Wait() { u.writes.Wait() }
 
 // restorable returns a grant if it is suspended by a restore, and so may have lost a rotation.
 func restorable(v state.View, id string) *Grant {
