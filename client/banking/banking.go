@@ -42,7 +42,7 @@ const (
 	Release Verb = "release" // Free what was set aside, and reserve nothing under this ID again. It cannot be refused.
 )
 
-// A Call may come any number of times, and in any order with others. A look-up has only Do and Account, and a screening has no ID or Ticket.
+// A Call may come any number of times, and in any order with others. A look-up of a customer has only Do and Account, and a screening has no ID or Ticket.
 type Call struct {
 	Do       Verb   `json:"do"`
 	Account  string `json:"account"`      // Without its ledger.
@@ -66,6 +66,7 @@ type Call struct {
 
 	// Cursor is a commit's place in the ledger's history, if the wallet knows it. A payment that a restore loses and gets back
 	// is committed again with a greater one. So a core that keeps each ID's greatest can list those that are lost for good.
+	// In a look-up of Pool, it says that the core has been told of every payment that ended up to there.
 	Cursor uint64 `json:"cursor,omitempty"`
 }
 

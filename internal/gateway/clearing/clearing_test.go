@@ -473,3 +473,16 @@ func FuzzAStrangersPartyData(f *testing.F) {
 		isotest.Validate(t, append(b.written, b.Statement(&Page{Day: b.Book.Day, Number: 1, Entries: b.Entries}))...)
 	})
 }
+
+func TestTheCursorFollowsTheWalletsWordOnlyOnceTheRowsAreCurrent(t *testing.T) {
+	b, look := newBench(t), banking.Call{Account: banking.Pool, Cursor: 70}
+	b.Current = false
+	if b.call(banking.LookUp, look); b.Book.Cursor != 0 {
+		t.Error("rows that may be a backup's are taken to have every payment")
+	}
+	b.Current = true
+	b.call(banking.LookUp, look)
+	if b.call(banking.LookUp, banking.Call{Account: banking.Pool, Cursor: 60}); b.Book.Cursor != 70 {
+		t.Errorf("the cursor is %d", b.Book.Cursor)
+	}
+}

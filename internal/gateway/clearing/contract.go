@@ -43,6 +43,7 @@ func (r *Round) Do(c *banking.Call) banking.Answer {
 	was := r.Ends[c.ID]
 	switch {
 	case c.Do == banking.LookUp && c.Account == banking.Pool:
+		r.advance(c.Cursor) // So the next term needs no old history, however long the pool has been idle.
 		return banking.Answer{Mirror: r.Book.Mirror}
 	case c.Do == banking.LookUp: // Only the hub knows, and it is asked once, about the payment.
 		return banking.Answer{}
@@ -57,14 +58,19 @@ func (r *Round) Do(c *banking.Call) banking.Answer {
 			r.commit(c)
 		}
 		r.Ends[c.ID] = End{ID: c.ID, State: banking.Committed, Cursor: max(was.Cursor, c.Cursor)}
-		if r.Current {
-			r.Book.Cursor = max(r.Book.Cursor, c.Cursor)
-		}
+		r.advance(c.Cursor)
 	case was.State == "" || was.State == banking.Reserved:
 		r.release(c)
 		r.Ends[c.ID] = End{ID: c.ID, State: banking.Released}
 	}
 	return banking.Answer{State: r.Ends[c.ID].State}
+}
+
+// advance takes the wallet's word that it has told us of all before a cursor. Rows from a backup may have lost some of that.
+func (r *Round) advance(cursor uint64) {
+	if r.Current {
+		r.Book.Cursor = max(r.Book.Cursor, cursor)
+	}
 }
 
 func (r *Round) reserve(c *banking.Call, was End) banking.Answer {

@@ -30,7 +30,8 @@ type core struct {
 	*banks.Memory
 	fails    atomic.Value
 	unlisted atomic.Bool
-	unmarked atomic.Bool // It is as if no mark were sent.
+	unmarked atomic.Bool   // It is as if no mark were sent.
+	told     atomic.Uint64 // The cursor in the last look-up of the pool.
 }
 
 func (c *core) Reservations(ctx context.Context, after string) ([]banking.Reservation, error) {
@@ -44,6 +45,8 @@ func (c *core) Do(ctx context.Context, calls []banking.Call) ([]banking.Answer, 
 	for i := range calls {
 		if c.unmarked.Load() && strings.HasPrefix(calls[i].ID, "mark-") {
 			calls[i].ID = "nothing"
+		} else if calls[i].Do == banking.LookUp && calls[i].Account == banking.Pool {
+			c.told.Store(calls[i].Cursor)
 		}
 	}
 	fails := c.fails.Load()
@@ -65,20 +68,21 @@ type world struct {
 func newWorld(t *testing.T) *world {
 	t.Parallel()
 	w := &world{Network: pocket.New(t, local.Options{AutoAccept: true})}
-	secret, secretFile := []byte(strings.Repeat("s", 32)), filepath.Join(t.TempDir(), "secret")
-	w.Check(os.WriteFile(secretFile, base64.StdEncoding.AppendEncode(nil, secret), 0o600))
-	join := func(wallet, prefix string, balances map[string]int64) *core {
-		c := &core{Memory: banks.NewMemory(balances)}
-		server := httptest.NewServer(banking.Handler(c, secret))
-		t.Cleanup(server.Close)
-		w.Restart(wallet, func(n *pocket.Node) {
-			n.Config.Bank = &config.Bank{URL: server.URL, SecretFile: secretFile, Prefixes: []string{prefix}}
-		})
-		return c
-	}
-	w.a, w.b = join("A/wallet", "254", map[string]int64{"2541": 1000, "2542": 9000}), join("B/wallet", "81", map[string]int64{"811": 0, "812": 0})
+	w.a, w.b = w.join("A/wallet", "254", map[string]int64{"2541": 1000, "2542": 9000}), w.join("B/wallet", "81", map[string]int64{"811": 0, "812": 0})
 	w.pay("funding", "A:1", "A:pool", 5000, "paid")
 	return w
+}
+
+func (w *world) join(wallet, prefix string, balances map[string]int64) *core {
+	secret, secretFile := []byte(strings.Repeat("s", 32)), filepath.Join(w.TempDir(), "secret")
+	w.Check(os.WriteFile(secretFile, base64.StdEncoding.AppendEncode(nil, secret), 0o600))
+	c := &core{Memory: banks.NewMemory(balances)}
+	server := httptest.NewServer(banking.Handler(c, secret))
+	w.Cleanup(server.Close)
+	w.Restart(wallet, func(n *pocket.Node) {
+		n.Config.Bank = &config.Bank{URL: server.URL, SecretFile: secretFile, Prefixes: []string{prefix}}
+	})
+	return c
 }
 
 func order(key, sender, receiver string, amount int64) client.Order {

@@ -56,7 +56,7 @@ func (d *Desk) mirror(ctx context.Context, posted *progress) (total int64, curso
 	posted.Lock()
 	defer posted.Unlock()
 	answers, err := try(ctx, d, answerTime, func(ctx context.Context) ([]banking.Answer, error) {
-		return d.core.Do(ctx, []banking.Call{{Do: banking.LookUp, Account: banking.Pool}})
+		return d.core.Do(ctx, []banking.Call{{Do: banking.LookUp, Account: banking.Pool, Cursor: d.Status().Posted}})
 	})
 	if err != nil {
 		return 0, 0, false

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.com/relay/client/banking"
@@ -11,8 +12,12 @@ import (
 	"example.com/relay/protocol"
 )
 
-// prefixRows has a row for each prefix that the ledger may have pooled.
-const prefixRows = "bank/prefix/"
+const (
+	// prefixRows has a row for each prefix that the ledger may have pooled.
+	prefixRows = "bank/prefix/"
+	// beganRow has a cursor from before the pool's first movement. Without it, any of the history may concern the core.
+	beganRow = "bank/began"
+)
 
 // Found has the ledger pool the prefixes, before the wallet serves. Every wallet calls it, since it fails if a
 // prefix has left the configuration: any such name could then spend the whole pool, and nobody would ask the core.
@@ -25,7 +30,12 @@ func (p Pool) Found(ctx context.Context, w Wallet, rows state.View, write state.
 	if _, begun := rows.Get(cursorRow); !begun && len(p) > 0 {
 		cursor, err := beforePool(ctx, w)
 		if err == nil {
-			err = write(ctx, func(t *state.Tx) error { saveCursor(t, cursor); saveUnmarked(t, 0); return nil })
+			err = write(ctx, func(t *state.Tx) error {
+				saveCursor(t, cursor)
+				saveUnmarked(t, 0)
+				t.Put(beganRow, strconv.AppendUint(nil, cursor, 10))
+				return nil
+			})
 		}
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package bank
 
 import (
 	"context"
+	"strconv"
 	"time"
 
 	"example.com/relay/client"
@@ -16,18 +17,26 @@ const repostTime = 5 * time.Second
 func (d *Desk) Repost(ctx context.Context, after, present uint64) (client.Repost, error) {
 	ctx, cancel := context.WithTimeout(ctx, repostTime)
 	defer cancel()
-	from, err := d.wallet.Outcomes().Resume(ctx, after)
+	row, _ := d.rows.Peek().Get(beganRow)
+	began, _ := strconv.ParseUint(string(row.Value), 10, 64) // It is zero if a thief may have written it.
+	why := wallet.Refuse(protocol.Unavailable, "the ledger does not answer")
+	from, err := d.wallet.Outcomes().Resume(ctx, max(after, began))
 	if after = from; err == nil {
 		err = d.wallet.Outcomes().Read(ctx, from, present, func(ended []client.Event, through uint64) error {
 			err := d.postEnded(ctx, ended)
 			if err == nil {
 				after = through
+			} else {
+				why = wallet.Refuse(protocol.Unavailable, "the bank's core has not taken the payments: %s", d.Status().LastError)
 			}
 			return err
-		}, nil)
+		}, func(after, through uint64) error { // The core must not take itself to have what it may lack.
+			why = wallet.Refuse(protocol.Archived, "the history between the cursors %d and %d is in volumes that are away: the ledger's operator must bring them back", after, through)
+			return why
+		})
 	}
 	if err != nil && after == from {
-		return client.Repost{}, wallet.Refuse(protocol.Unavailable, "the ledger's history is out of reach, or the bank's core does not answer: %s", d.Status().LastError)
+		return client.Repost{}, why
 	}
 	return client.Repost{After: after, More: after < present}, nil
 }

@@ -2,11 +2,14 @@ package bank_test
 
 import (
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/client/banking"
 	"example.com/relay/examples/bank/books"
+	"example.com/relay/internal/local"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
@@ -44,4 +47,52 @@ func TestACoreThatHasLostItsBooksIsToldOfEveryPaymentAgain(t *testing.T) {
 	if done, err := w.Wallet("A").Repost(t.Context(), 0); wallet.RefusalOf(err) != protocol.Unavailable {
 		t.Errorf("with the core down the answer is %+v, %v", done, err)
 	}
+}
+
+func TestARepostNeedsNoVolumeFromBeforeThePool(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	w := &world{Network: pocket.New(t, local.Options{AutoAccept: true})}
+	w.pay("old", "A:1", "A:2", 70, "paid")
+	w.Restart("A/0", func(n *pocket.Node) { n.Config.Horizon.Duration = time.Second })
+	w.Forget("A")
+	w.MoveVolumes("A")
+	w.a = w.join("A/wallet", "254", map[string]int64{"2541": 0})
+	w.pay(client.NewKey(), "A:1", "A:2541", 70, "paid")
+	w.agree(w.a, "A", map[string]int64{"2541": 70})
+	w.a.With(func(r *books.Round) {
+		clear(r.Reservations)
+		r.Accounts[books.Mirror].Balance, r.Accounts["2541"].Balance = 0, 0
+	})
+	for done := (client.Repost{More: true}); done.More; {
+		var err error
+		done, err = w.Wallet("A").Repost(t.Context(), done.After)
+		w.Check(err)
+	}
+	w.agree(w.a, "A", map[string]int64{"2541": 70})
+}
+
+func TestARepostThatNeedsAVolumeSaysSo(t *testing.T) {
+	slow.Test(t)
+	w := newWorld(t)
+	w.agree(w.a, "A", nil)
+	w.Restart("A/0", func(n *pocket.Node) { n.Config.Horizon.Duration = time.Second })
+	w.Forget("A")
+	w.MoveVolumes("A")
+	w.Eventually("a repost to name the archive", func() bool {
+		done, err := w.Wallet("A").Repost(t.Context(), 0)
+		if err == nil && !done.More {
+			t.Fatal("a repost has passed over the pool's funding")
+		}
+		return wallet.RefusalOf(err) == protocol.Archived
+	})
+}
+
+func TestACoreIsToldHowFarItHasEveryPaymentThoughItsPoolIsIdle(t *testing.T) {
+	slow.Test(t)
+	w := newWorld(t)
+	w.pay("elsewhere", "A:3", "A:4", 70, "paid")
+	history, err := w.Wallet("A").History(t.Context(), "A:3", 0)
+	w.Check(err)
+	w.Eventually("a look-up of the pool with a later cursor", func() bool { return w.a.told.Load() >= history.Events[0].Cursor })
 }

@@ -62,6 +62,7 @@ var kinds = []kind{
 	{prefix: "op/restore", restore: rebuilt, theft: rebuilt},
 	{prefix: "sweeps", restore: rebuilt, theft: rebuilt},
 	// How far something has followed that history. After a restore it is only behind, and after a theft it may be ahead.
+	{prefix: "bank/began", theft: rebuilt},
 	{prefix: "bank/cursor", theft: rebuilt},
 	{prefix: "bank/unmarked", theft: rebuilt},
 	{prefix: "hooks/owed/", theft: rebuilt},
