@@ -36,7 +36,7 @@ func (d *Desk) ScreenCash(ctx context.Context, account string, deposit bool, cas
 		Do: banking.Screen, Cash: true, Account: account, Incoming: deposit, Amount: cash.Amount,
 		Counterparty: d.ledger + ":" + client.Float, Key: text(cash.Key), Memo: text(cash.Reference),
 	}
-	d.questions.push(&question{call: call, giveUp: time.Now().Add(answerTime), answer: func(a banking.Answer) { answered <- a }})
+	d.questions.push(&question{call: call, giveUp: time.Now().Add(patience), answer: func(a banking.Answer) { answered <- a }})
 	select {
 	case a := <-answered:
 		if refusal := screened(a, customer.NotApproved); refusal != protocol.OK {
