@@ -9,14 +9,19 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/relay/client/banking"
 )
 
-// stake is what each rule credits to the account before it begins. It is debited again afterwards.
-const stake = 100
+const (
+	// stake is what each rule credits to the account before it begins. It is debited again afterwards.
+	stake = 100
+	// A call that is pending is repeated after a pause, for as long as a wallet would.
+	pause, patience = 50 * time.Millisecond, 10 * time.Second
+)
 
 // Check tries each rule of the contract on an account that nothing else is using, and yields it with what the core did wrong, or nil.
 // A core that keeps the rules is left with the balances that it had. stranger is the same core, reached with a wrong secret.
@@ -127,6 +132,7 @@ var rules = []struct {
 		t.want(committed, call)
 	}},
 	{"The calls of one request are carried out in order.", func(t *trial) {
+		t.want(reserved, t.call(banking.Reserve, "a", -10)) // So that the first is not left pending, and asked again after the rest.
 		got := t.do(t.call(banking.Reserve, "a", -10), t.call(banking.Commit, "a", -10), t.call(banking.Commit, "a", -10), t.call(banking.Reserve, "a", -10))
 		t.require(slices.Equal(got, []banking.Answer{reserved, committed, committed, committed}), "it answers %+v", got)
 		t.has(stake-10, 0)
@@ -217,7 +223,7 @@ func (t *trial) do(all ...banking.Call) (answers []banking.Answer) {
 	for calls := range slices.Chunk(all, banking.MaxCalls) {
 		if t.err == nil {
 			var some []banking.Answer
-			some, t.err = t.core.Do(t.ctx, calls)
+			some, t.err = t.decide(calls)
 			answers = append(answers, some...)
 		}
 	}
@@ -225,6 +231,30 @@ func (t *trial) do(all ...banking.Call) (answers []banking.Answer) {
 		return make([]banking.Answer, len(all))
 	}
 	return answers
+}
+
+// decide makes a request, and then asks again about each reserve and screening that is pending, as a wallet does.
+func (t *trial) decide(calls []banking.Call) ([]banking.Answer, error) {
+	answers, err := t.core.Do(t.ctx, calls)
+	for giveUp := time.Now().Add(patience); err == nil && time.Now().Before(giveUp); {
+		var places []int
+		var again []banking.Call
+		for i, c := range calls {
+			if answers[i].State == banking.Pending && (c.Do == banking.Reserve || c.Do == banking.Screen) {
+				places, again = append(places, i), append(again, c)
+			}
+		}
+		if again == nil {
+			break
+		}
+		time.Sleep(pause)
+		var later []banking.Answer
+		later, err = t.core.Do(t.ctx, again)
+		for i, a := range later {
+			answers[places[i]] = a
+		}
+	}
+	return answers, err
 }
 
 // want makes a request of each call.
@@ -242,7 +272,7 @@ func (t *trial) together(call func(int) banking.Call) {
 		calls := []banking.Call{call(i)}
 		requests.Go(func() (err error) {
 			for range 20 { // A core may fail requests that conflict.
-				if _, err = t.core.Do(t.ctx, calls); err == nil {
+				if _, err = t.decide(calls); err == nil {
 					break
 				}
 			}

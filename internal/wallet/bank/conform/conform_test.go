@@ -114,3 +114,17 @@ func TestAnAnswerToAnotherRequestIsNotBelieved(t *testing.T) {
 		t.Errorf("it finds only:\n%s", rules)
 	}
 }
+
+func TestACoreMayAnswerPendingBeforeItDecides(t *testing.T) {
+	asked := map[banking.Call]bool{}
+	core := faulty{banks.NewMemory(map[string]int64{"1": 500}), func(r *books.Round, c *banking.Call) *banking.Answer {
+		if undecided := c.Do == banking.Screen || c.Do == banking.Reserve && r.Reservations[c.ID].State == ""; !undecided || asked[*c] {
+			return nil
+		}
+		asked[*c] = true
+		return &banking.Answer{State: banking.Pending}
+	}}
+	if rules := broken(t, banking.Handler(core, secret)); rules != "" {
+		t.Error(rules)
+	}
+}
