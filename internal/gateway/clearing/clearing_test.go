@@ -486,3 +486,27 @@ func TestTheCursorFollowsTheWalletsWordOnlyOnceTheRowsAreCurrent(t *testing.T) {
 		t.Errorf("the cursor is %d", b.Book.Cursor)
 	}
 }
+
+func TestWhatAMessageSaysOfAllItsTransactionsIsPassedOnOrRefused(t *testing.T) {
+	const purpose = "<PmtTpInf><CtgyPurp><Cd>SALA</Cd></CtgyPurp></PmtTpInf>"
+	inHeader := func(message string) string { return strings.Replace(message, "</GrpHdr>", purpose+"</GrpHdr>", 1) }
+	untyped := strings.Replace(isotest.Set(transfer, "PmtTpInf", ""), "<PmtTpInf></PmtTpInf>", "", 1)
+	for _, message := range []string{inHeader(untyped), inHeader(isotest.Set(transfer, "PmtTpInf", "<CtgyPurp><Cd>SALA</Cd></CtgyPurp>"))} {
+		b := newBench(t)
+		if b.expect(message, "PDNG"); !strings.Contains(b.row(uetr).Order.Parties, "SALA") {
+			t.Errorf("the order has only %s", b.row(uetr).Order.Parties)
+		}
+		b.expect(untyped, "RJCT AM05")
+	}
+	newBench(t).expect(inHeader(transfer), "RJCT FF01")
+	newBench(t).expect(strings.Replace(transfer, "</CdtTrfTxInf>", "</CdtTrfTxInf><SplmtryData><Envlp><x/></Envlp></SplmtryData>", 1), "RJCT FF01")
+
+	b := newBench(t)
+	original, txID := credit("1", partiesOf(t))
+	b.calls(banking.Commit, original, "committed")
+	group := "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId><RtrRsnInf><Rsn><Cd>FOCR</Cd></Rsn></RtrRsnInf></OrgnlGrpInf>"
+	b.expect(strings.Replace(isotest.Return("R1", uetr, txID, "EUR", "1", noon), "<TxInf>", group+"<TxInf>", 1), "PDNG")
+	if parties := b.row(uetr + returnMark + "R1").Order.Parties; !strings.Contains(parties, "FOCR") || !strings.Contains(parties, "MD06") {
+		t.Errorf("the return has only %s", parties)
+	}
+}

@@ -91,8 +91,10 @@ func understand(kind string, body *iso.Element) (*Message, *iso.Fault) {
 	}
 	switch f.body {
 	case "FIToFICstmrCdtTrf":
+		m.inherit(body.At("GrpHdr").All("PmtTpInf"), body.All("SplmtryData"))
 		m.Refs = Refs{Kind: kind, MessageID: messageID(body), InstrID: ref(tx, "PmtId/InstrId"), EndToEndID: ref(tx, "PmtId/EndToEndId"), TxID: ref(tx, "PmtId/TxId")}
 	case "PmtRtr":
+		m.inherit(body.At("OrgnlGrpInf").All("RtrRsnInf"), body.All("SplmtryData"))
 		m.Kind, m.MessageID, m.TxID = kind, messageID(body), ref(tx, "RtrId")
 		if m.TxID == "" && tx.All("RtrId") != nil || len(m.TxID) > maxReturnID { // It would be taken for another.
 			return nil, iso.Faultf("invalid", "TxInf/RtrId must have 1 to 35 characters, in at most %d bytes", maxReturnID)
@@ -106,6 +108,16 @@ func understand(kind string, body *iso.Element) (*Message, *iso.Fault) {
 		m.UETR = uetr
 	}
 	return m, nil
+}
+
+// inherit gives the transaction what its message says of all of them, unless it says the same itself. So that is passed on too, or refused.
+func (m *Message) inherit(groups ...[]*iso.Element) {
+	for _, e := range slices.Concat(groups...) {
+		same := func(own *iso.Element) bool { return iso.Document("", own) == iso.Document("", e) }
+		if !slices.ContainsFunc(m.tx.All(e.Name), same) {
+			m.tx.Children = append(m.tx.Children, e)
+		}
+	}
 }
 
 // maxReturnID leaves room in a key for the rest of a return's name.
