@@ -128,6 +128,8 @@ type Answer struct {
 	Reserved  int64  `json:"reserved,omitempty"`
 	Name      string `json:"name,omitempty"`   // For a look-up: its holder's, against which senders' are checked.
 	Mirror    int64  `json:"mirror,omitempty"` // For a look-up of Pool: all that has been committed as incoming, less all as outgoing.
+	// Unchecked, for a look-up, says that the core has no list of accounts, and so takes any name for one.
+	Unchecked bool `json:"unchecked,omitempty"`
 
 	// Reason, beside the refusal of an outgoing payment or of cash, is shown to the customer. It is up to 64 letters, digits, - and _.
 	Reason string `json:"reason,omitempty"`

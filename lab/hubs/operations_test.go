@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/lab/testkit/isotest"
 	"example.com/relay/lab/testkit/slow"
 )
@@ -150,4 +151,20 @@ func BenchmarkAPairOfGateways(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAnAccountBehindAGatewayCanBeClosed(t *testing.T) {
+	slow.Heavy(t)
+	w := newWorld(t, options{})
+	token, err := w.a.wallet().Token(t.Context(), "A:7100")
+	w.check(err)
+	w.relay("accounts", "close", "A:7100", "--key", "case-1")
+	url, _, _ := w.net.API("A")
+	if _, err := client.New(url, token).Account(t.Context(), "A:7100"); err == nil {
+		t.Error("the last holder's token still reads the account")
+	}
+	if l := w.a.pay("7100", "7200", "the next holder's"); l.Status != "ACSC" {
+		t.Errorf("the next holder's payment ends as %+v", l)
+	}
+	w.auditBooks()
 }

@@ -46,7 +46,7 @@ func (r *Round) Do(c *banking.Call) banking.Answer {
 		r.advance(c.Cursor) // So the next term needs no old history, however long the pool has been idle.
 		return banking.Answer{Mirror: r.Book.Mirror}
 	case c.Do == banking.LookUp: // Only the hub knows, and it is asked once, about the payment.
-		return banking.Answer{}
+		return banking.Answer{Unchecked: true}
 	case c.Do == banking.Screen && r.Settings.Customer(c.Account): // The hub screens as it orders or accepts.
 		return banking.Answer{State: banking.Approved}
 	case c.Do == banking.Screen:

@@ -40,8 +40,6 @@ type Office struct {
 	Owes func(v state.View, account string) bool
 	// Numbered reports whether the ledger began with an account.
 	Numbered func(account string) bool
-	// LookUp asks the bank's core about a pooled account.
-	LookUp func(ctx context.Context, address string) (client.Account, error)
 	// Witness is needed only if some accounts are pooled.
 	Witness Witness
 	// Screen, unless nil, asks the bank's core about a deposit or a withdrawal.

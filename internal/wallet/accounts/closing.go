@@ -19,6 +19,8 @@ import (
 
 // A Witness is a bank's core, which no restore of the ledger takes back.
 type Witness interface {
+	// Keeps reports whether it says that it has an account. If it cannot know, the provider's word is all that there is.
+	Keeps(ctx context.Context, account string) (bool, error)
 	// Remember returns once it will know some tenures for good.
 	Remember(ctx context.Context, all []holders.Tenure) error
 	// Recall reports which of some it knows.
@@ -54,12 +56,12 @@ func (o *Office) judgePooled(ctx context.Context, all []*target) error {
 		if !t.pooled || t.lost {
 			continue
 		}
-		switch _, err := o.LookUp(ctx, o.address(t.account)); {
-		case err == nil:
+		switch kept, err := o.Witness.Keeps(ctx, t.account); {
+		case err != nil:
+			return err
+		case kept:
 			t.refusal = wallet.Refuse(protocol.Unsupported,
 				"%s is kept in the bank's own core: remove it there, and then close it here before anybody else has its name", o.address(t.account))
-		case wallet.RefusalOf(err) != protocol.UnknownAccount:
-			return err
 		}
 	}
 	return nil

@@ -33,7 +33,7 @@ func (s *server) openOffice(c *config.Node) {
 	if c.Bank != nil && c.Bank.Screen {
 		s.office.Screen = s.core.bank.ScreenCash
 	}
-	s.office.Owes, s.office.LookUp = records.AnyPending, s.core.Account
+	s.office.Owes = records.AnyPending
 	s.office.Numbered = func(account string) bool { return customer.Numbered(account, c.Wallet.Customers) }
 	s.office.Witness = s.core.bank
 	s.named = s.office.Tokens(s.tokens.provider, s.core.now)

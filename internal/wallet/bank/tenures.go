@@ -11,6 +11,15 @@ import (
 
 // This file has the core remember which holders its accounts have been given, and which have left, by a mark for each.
 
+// Keeps reports whether the core says that it has an account. One that has no list of them does not.
+func (d *Desk) Keeps(ctx context.Context, account string) (bool, error) {
+	a, err := d.LookUp(ctx, account)
+	if a.Refusal == banking.UnknownAccount {
+		return false, nil
+	}
+	return !a.Unchecked, err
+}
+
 // Remember leaves the marks of at most banking.MaxCalls tenures.
 func (d *Desk) Remember(ctx context.Context, all []holders.Tenure) error {
 	_, err := d.marked(ctx, all, banking.Call{Do: banking.Release})
