@@ -446,7 +446,7 @@ paths:
     get:
       operationId: listSuspended
       summary: List what waits to be confirmed after a restore of the ledger.
-      description: Automatic acceptance is suspended, and so is each Open Payments grant, key and open bill from before, since they may have been ended in what was lost. The first is the item `auto-accept`, which only the provider sees and confirms. After the wallet's key is stolen or lost, the provider also has the items `fees` (none is charged until it is confirmed), `names` (no older name of a holder matches until then), `holders` (until the wallet has checked them against the audit log) and `deletions` (which cannot be listed), and `auto-accept` if any customer had chosen that.
+      description: Automatic acceptance is suspended, and so is each Open Payments grant, key and open bill from before, since they may have been ended in what was lost. The first is the item `auto-accept`, which only the provider sees and confirms. After the wallet's key is stolen or lost, the provider also has the items `fees` (none is charged until it is confirmed), `names` (no older name of a holder matches until then), `holders` (until the wallet has checked them against the audit log) and `deletions` (which cannot be listed), `bill/shelved` if there are old bills (for all of them at once), and `auto-accept` if any customer had chosen that.
       parameters:
         - {name: account, in: query, schema: {type: string}, description: Only those of this account. A customer's token may name only its own.}
         - {name: after, in: query, schema: {type: string}, description: The next of the page before.}

@@ -85,7 +85,14 @@ func (s *Server) Suspended(ctx context.Context, account, after string) (client.S
 		}
 		return nil
 	}
-	err := s.whenServing(ctx, func() error { return s.rows.Read(ctx, read) })
+	err := s.whenServing(ctx, func() error {
+		if err := s.rows.Read(ctx, read); err != nil || account != "" || page.Next != "" {
+			return err
+		}
+		shelved, err := s.resources.ShelfInDoubt(ctx)
+		page.Items = append(page.Items, shelved...)
+		return err
+	})
 	return page, err
 }
 
@@ -97,7 +104,7 @@ func (s *Server) Confirm(ctx context.Context, account string, ids []string) (int
 	for _, id := range ids {
 		if sort, rest := s.sortOf(id); sort < 0 {
 			return 0, wallet.Refuse(protocol.Malformed, "%.100q is not the ID of anything suspended", id)
-		} else if account != "" && records.AccountIn(rest) != account {
+		} else if account != "" && !strings.HasPrefix(rest, account+".") {
 			return 0, wallet.Refuse(protocol.NotAuthorized, "%.100q is not of the account %s", id, s.site.Address(account))
 		}
 	}
@@ -108,8 +115,17 @@ func (s *Server) Confirm(ctx context.Context, account string, ids []string) (int
 		} else if err := s.resources.CountReinstated(ctx); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(ids, func(id string) bool { return strings.HasPrefix(id, s.resources.Doubts().Name+"/") }) {
+		bills := s.resources.Doubts().Name + "/"
+		if slices.ContainsFunc(ids, func(id string) bool { return strings.HasPrefix(id, bills) }) {
 			s.resources.AwaitBills(ctx)
+		}
+		for _, id := range ids {
+			if bill, is := strings.CutPrefix(id, bills); is {
+				var err error
+				if ctx, err = s.resources.RecallBill(ctx, bill); err != nil {
+					return err
+				}
+			}
 		}
 		return records.Each(ctx, s.rows, ids, func(t *state.Tx, id string) {
 			if sort, rest := s.sortOf(id); s.doubts()[sort].Confirm(t, rest) {

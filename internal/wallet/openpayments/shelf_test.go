@@ -100,3 +100,34 @@ func TestOldRecordsLeaveTheRowsAndAreServedAsBefore(t *testing.T) {
 	c.fetch(c.a+"/incoming-payments/"+bill.ID).want(200, "completed=true", "receivedAmount.value=5", "relay.open=false")
 	c.call("POST", c.a+"/incoming-payments/"+bill.ID+"/complete", c.token(c.a, "incoming-payment", "complete"), nil).want(200, "completed=true")
 }
+
+func TestShelvedBillsCanBeConfirmedAfterATheft(t *testing.T) {
+	slow.Medium(t)
+	c := newApp(t)
+	var urls []string
+	c.Check(c.rowsOf("A/wallet").Do(c.Context(), func(t *state.Tx) error {
+		for range 2 {
+			bill := &resources.Bill{Head: records.NewHead(records.Bills, "1", c.address, time.Now().Add(-48*time.Hour)), Expires: time.Now(), Received: 5, Completed: true}
+			bill.Save(t)
+			bill.Shelve(t)
+			urls = append(urls, c.a+"/incoming-payments/"+bill.ID)
+		}
+		return nil
+	}))
+	inDoubt := func(first, second string) {
+		t.Helper()
+		c.fetch(urls[0]).want(200, "completed=true", "relay.inDoubt="+first)
+		c.fetch(urls[1]).want(200, "completed=true", "relay.inDoubt="+second)
+	}
+	for range 2 { // The provider's word is for one theft.
+		c.revokeKey(false)
+		inDoubt("true", "true")
+		c.confirm("A", "bill/"+path.Base(urls[0]))
+		inDoubt("<nil>", "true")
+		c.confirmAll("A")
+		inDoubt("<nil>", "<nil>")
+		if left := c.suspended("A"); len(left) > 0 {
+			t.Errorf("%q are still suspended", left)
+		}
+	}
+}

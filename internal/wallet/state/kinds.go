@@ -25,6 +25,7 @@ type kind struct {
 	prefix         string
 	restore, theft fate
 	vouchedAs      string // If set, Vouch ends the doubt of them all at once.
+	shelvedAs      string // Likewise, but only for those on the shelf, which are too many to list.
 }
 
 // The things for which the provider or the wallet can vouch after a theft.
@@ -32,6 +33,7 @@ const (
 	Names     = "names"
 	Holders   = "holders"
 	Deletions = "deletions"
+	OldBills  = "old bills"
 )
 
 // vouchedRows has, for each of those, the theft after which that was done. No thief can guess it, and no restore puts it in doubt.
@@ -53,7 +55,7 @@ var kinds = []kind{
 	{prefix: "orders/", restore: suspended, theft: suspended}, // One goes on only if the ledger has its escrow.
 	{prefix: grantRows, restore: suspended, theft: suspended},
 	{prefix: "op/keys/", restore: suspended, theft: suspended},
-	{prefix: "op/incoming-payment/", restore: suspended, theft: suspended},
+	{prefix: "op/incoming-payment/", restore: suspended, theft: suspended, shelvedAs: OldBills},
 	{prefix: "op/quote/", theft: suspended}, // None is ever changed.
 
 	// What the ledger's history can tell again.

@@ -125,7 +125,7 @@ func (s *Store) Fetch(ctx context.Context, prefix, beyond string, backward bool,
 				return nil, false, err
 			case err != nil, !bytes.Equal(r.Key, sealer.shelfName(it.Key)), !strings.HasPrefix(it.Key, prefix): // The first two are a thief's.
 			case beyond == "", backward && it.Key < beyond, !backward && it.Key > beyond:
-				alike = append(alike, it.Row)
+				alike = append(alike, s.Peek().offShelf(it.Row))
 			}
 			if backward {
 				m.Before = r.Key
@@ -141,6 +141,27 @@ func (s *Store) Fetch(ctx context.Context, prefix, beyond string, backward bool,
 		slices.Reverse(rows)
 	}
 	return rows, more, nil
+}
+
+// offShelf takes from a shelved row the doubt of a theft, if the provider has vouched for its kind since.
+func (v View) offShelf(r Row) Row {
+	if k, _ := kindOf(r.Key); k.shelvedAs != "" && v.Robbed() && !v.AwaitsWord(k.shelvedAs) {
+		r.Vouched, r.Doubted = true, r.Doubted && !r.OnlyRobbed
+	}
+	return r
+}
+
+// HasShelved reports whether the shelf has any row.
+func (s *Store) HasShelved(ctx context.Context) (bool, error) {
+	s.mu.Lock()
+	l, err := s.life, s.refusal(nil)
+	s.mu.Unlock()
+	if err != nil {
+		return false, err
+	}
+	end := append([]byte(protocol.Shelf), bytes.Repeat([]byte{0xff}, groupSize+orderSize+nameSize+1)...)
+	page, err := s.fetchPage(ctx, l, protocol.List{After: []byte(protocol.Shelf), Before: end, Limit: 1})
+	return err == nil && len(page.Rows) > 0, err
 }
 
 func compareRows(a, b Row) int { return strings.Compare(a.Key, b.Key) }

@@ -32,6 +32,8 @@ type Row struct {
 	Doubted bool
 	// OnlyRobbed says that the row is from the ledger's present era, and was put in doubt by the first theft that the rows know of. It is not stored.
 	OnlyRobbed bool
+	// Vouched says that the row is from the shelf, and that the provider has taken it not to be a thief's. It is not stored.
+	Vouched bool
 	// Withheld says that the doubt matters for a row of its kind, and that Value is therefore nil. It is not stored.
 	Withheld bool
 	stated   []byte

@@ -168,7 +168,7 @@ func Load[R any, P interface {
 		(k == Bills || k == Payments) && !h.ofPresentHolder(v) {
 		return nil, call.NotFound(k)
 	}
-	r.Header().Doubted, r.Header().Suspect = row.Withheld, row.Withheld && v.Robbed()
+	r.Header().Doubted, r.Header().Suspect = row.Withheld, row.Withheld && v.Robbed() && !row.Vouched
 	return r, nil
 }
 

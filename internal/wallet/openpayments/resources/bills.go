@@ -228,11 +228,16 @@ func (s *Server) billInDoubt(v state.View, id string) []records.Doubt {
 }
 
 func (s *Server) confirmBill(t *state.Tx, id string) bool {
+	if id == shelvedBills {
+		t.Vouch(state.OldBills)
+		return true
+	}
 	b, err := LoadBill(t.View, id)
 	if err != nil || s.beyondCounting(t.View, b) {
 		return false
+	} else if b.Doubted { // Otherwise it may stay on the shelf.
+		b.Doubted = false
+		b.Save(t)
 	}
-	b.Doubted = false
-	b.Save(t)
 	return true
 }

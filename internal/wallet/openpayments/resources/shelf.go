@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
@@ -45,6 +46,27 @@ func (s *Server) recallFor(r *call.Request, k records.Kind, id string) error {
 	ctx, err := s.recallOld(r.Context(), k, id)
 	r.Request = r.WithContext(ctx)
 	return err
+}
+
+// shelvedBills stands for them all where a bill's ID would. It has no dot, so it is no bill's.
+const shelvedBills = "shelved"
+
+// ShelfInDoubt has one item if a thief may have written the bills on the shelf. Those cannot be listed in any useful time.
+func (s *Server) ShelfInDoubt(ctx context.Context) ([]client.Suspended, error) {
+	if !s.rows.Peek().AwaitsWord(state.OldBills) {
+		return nil, nil
+	} else if some, err := s.rows.HasShelved(ctx); !some {
+		return nil, err
+	}
+	return []client.Suspended{{
+		ID:          s.Doubts().Name + "/" + shelvedBills,
+		Description: "All bills that had ended and were over a day old. A thief may have changed what they show, so compare any that you rely on with the account's history.",
+	}}, nil
+}
+
+// RecallBill returns a context in which a bill can be confirmed, though it is on the shelf.
+func (s *Server) RecallBill(ctx context.Context, id string) (context.Context, error) {
+	return s.recallOld(ctx, records.Bills, id)
 }
 
 // recalling is a handler that can read the record in its path.
