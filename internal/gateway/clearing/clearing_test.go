@@ -510,3 +510,25 @@ func TestWhatAMessageSaysOfAllItsTransactionsIsPassedOnOrRefused(t *testing.T) {
 		t.Errorf("the return has only %s", parties)
 	}
 }
+
+func TestAnOfferThatTheRowsHaveLostIsEndedAtTheHub(t *testing.T) {
+	b := newBench(t)
+	b.Current = false
+	lost, txID := credit("1", "")
+	b.calls(banking.Release, lost, "released")
+	if b.row("in-"+txID) == nil {
+		t.Fatal("the hub is left waiting")
+	}
+	b.owes("in-"+txID, "RJCT MS03")
+	b.calls(banking.Release, lost, "released")
+	b.owes("in-"+txID, "")
+	b.calls(banking.Commit, lost, "committed") // A restore of the ledger has brought it back.
+	b.owes("in-"+txID, noticeKind)
+
+	b.Current = true
+	unoffered, txID := credit("2", "")
+	if b.calls(banking.Release, unoffered, "released"); b.row("in-"+txID) != nil {
+		t.Error("the hub is told of a payment that it was never offered")
+	}
+	isotest.Validate(t, b.written...)
+}

@@ -149,6 +149,8 @@ func (r *Round) release(c *banking.Call) {
 	switch p := r.Payments[nameOf(c)]; {
 	case p == nil && !c.Incoming && nameOf(c) == c.Key && strings.HasPrefix(c.ID, "out-"): // Rows from a backup lack it.
 		r.tell(r.add(seenIn(c)), unpaid)
+	case p == nil && c.Incoming && !r.Current: // They may lack an offer too.
+		r.tell(r.add(seenIn(c)), unpaid)
 	case p == nil || p.Final() || p.Account != c.Account:
 	case p.Incoming:
 		r.tell(p, unpaid)
