@@ -16,4 +16,4 @@ We did not do so at all times. Anybody can send payments that are refused before
 
 **Cost.** A hub may get `RJCT` for a payment that failed while its gateway was down, and that it never saw. A rebuild sends one for each failed incoming payment in the pool's history.
 
-**Seen in the same run.** Four payments that had been `ACSC` were later called unknown. They were made in the time that a restore of the ledger lost, and the database was then lost too. The hub's books, the statement and the pool still agreed, so they had not moved the pool: they were between two of the bank's own customers. No copy of them was left but the hub's, so no gateway could answer otherwise. The guide now says so.
+**Seen in the same run.** Four payments that had been `ACSC` were later called unknown. They were made in the time that a restore of the ledger lost, and the database was then lost too. The hub's books, the statement and the pool still agreed, so they had not moved the pool. We infer that they were between two of the bank's own customers. No copy of them was left but the hub's, so no gateway could answer otherwise. The guide now says so.
