@@ -40,6 +40,8 @@ type Replica struct {
 	key       protocol.PrivateKey
 	held      []protocol.PrivateKey // All that are in its key file, the oldest first.
 	seed      protocol.Hash
+	// expulsions are those of the directory, as of the last time that they were needed.
+	expulsions expulsions
 	// diskSerial is that of the ledger's entry, as of the last roster that its disk had when it started.
 	diskSerial uint64
 
@@ -74,6 +76,7 @@ type Replica struct {
 	vacancy      *vacancy // Nil as a rule.
 	poll         maystop.Poll
 	polled       protocol.Instant // The time in its log when it began that.
+	archives     archivePoll
 	gauge        space.Gauge
 	shortages    space.Shortages // Of the other replicas, and of notaries.
 	tightPeers   map[string]tightPeer
@@ -304,6 +307,8 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.forgetClock(from)
 	case *maystop.Question:
 		r.answerStanding(from, m)
+	case *archive.Holdings:
+		r.hearHoldings(from, m)
 	case *maystop.Answer:
 		r.hearStanding(from, *m)
 	case *protocol.Witness, *protocol.SignedHead:

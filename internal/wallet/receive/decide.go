@@ -39,6 +39,7 @@ type submitting struct {
 	sent, latest protocol.Instant    // When it was last submitted, and is pressing again.
 	reported     bool                // Its sender has been told that it is here.
 	overdue      bool                // Its verdict is.
+	claiming     bool                // Its claim has yet to be sent.
 	committee    *protocol.Committee // For a rescue.
 	unsent       []*answers.Call     // See WhenSent.
 }
@@ -47,6 +48,7 @@ type submitting struct {
 type answering struct {
 	settling   flow.Timeout
 	claims     []*offer         // To be signed at the end of this round.
+	ended      bool             // Our part of this round has.
 	notaryNews protocol.Instant // The latest that hurryRepeats has acted on.
 }
 
@@ -151,7 +153,7 @@ func (r *Receiver) decide(o *offer, a answer, orElse protocol.Refusal) {
 	case atomic:
 		r.submit(o)
 	case a == accepted:
-		r.answering.claims = append(r.answering.claims, o)
+		o.claiming, r.answering.claims = true, append(r.answering.claims, o)
 	case o.stage == answered:
 		r.handBack(&o.escrow)
 	}
@@ -167,10 +169,32 @@ func (r *Receiver) submitInTurn(o *offer) {
 		o.answered = r.now
 		r.submit(o)
 	}
-	for _, call := range o.unsent {
-		call.Pass(nil)
+	o.passUnsent()
+}
+
+// withheld reports whether an offer's answer has yet to be in a batch, or its claim has yet to be sent. It would die with this process.
+func (o *offer) withheld() bool {
+	return o.stage == answered && (o.claiming || o.awaits(submitChore))
+}
+
+// passUnsent lets go the calls that wait for an answer which is no longer withheld.
+func (o *offer) passUnsent() {
+	if len(o.unsent) > 0 && !o.withheld() {
+		for _, call := range o.unsent {
+			call.Pass(nil)
+		}
+		o.unsent = nil
 	}
-	o.unsent = nil
+}
+
+// A claimant is an offer as the ledgerclient.Departer of its claim. That may wait for its sender's turn, and be overtaken by its row.
+type claimant offer
+
+func (c *claimant) Replied(*protocol.Reply) {}
+
+func (c *claimant) Departed() {
+	c.claiming = false
+	(*offer)(c).passUnsent()
 }
 
 // submit puts the receiver's answer in the next batch for its committee. An acceptance had its ration before it was given.
@@ -184,6 +208,7 @@ func (r *Receiver) submit(o *offer) {
 		}
 		wait = max(submitAgain, r.answering.settling.Value()) << min(o.submits, 3)
 		o.submits, o.sent, o.latest = o.submits+1, r.now, r.now.Add(longest)
+		o.passUnsent()
 	}
 	if o.stage == answered {
 		r.remindToSubmit(o, wait)
@@ -268,7 +293,9 @@ func (r *Receiver) signClaims() {
 	for i, o := range offers {
 		if claims[i].Escrow == o.escrow.ID {
 			o.signature = &claims[i].Signature
-			r.home.DoFor(r.now, o.party(), &claims[i], nil)
+			r.home.Submit(r.now, o.party(), &claims[i], (*claimant)(o))
+		} else {
+			(*claimant)(o).Departed() // It never will.
 		}
 	}
 	clear(offers)
@@ -279,11 +306,15 @@ func (r *Receiver) signClaims() {
 type Sent = submit.Sent
 
 // WhenSent has sent notified with the round that sends the last of the answers given so far.
-// Of those that are waiting their turn, it waits only for the offers named.
+// Of those that are withheld, it waits only for the offers named.
 func (r *Receiver) WhenSent(sent Sent, offers ...protocol.PaymentID) {
-	call := answers.NewCall(func(error) { r.submits.WhenSent(sent) })
+	call := answers.NewCall(func(error) {
+		if r.submits.WhenSent(sent); r.answering.ended {
+			r.out.WakeAt(r.now)
+		}
+	})
 	for _, id := range offers {
-		if o := r.offers[id]; o != nil && o.awaits(submitChore) {
+		if o := r.offers[id]; o != nil && o.withheld() {
 			o.unsent = append(o.unsent, call.More())
 		}
 	}

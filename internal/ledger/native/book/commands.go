@@ -96,6 +96,9 @@ func (b *Book) Apply(c *Command) Result {
 	case *Recovered:
 		b.recoverKeys(c, m)
 		return Result{}
+	case *Expelled:
+		b.noteExpulsion(c, m)
+		return Result{}
 	case *era.Backup:
 		b.describeBackup(c, m)
 		return Result{}
@@ -291,6 +294,7 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 	h.origin = b.store.Origin(c.Number, 0)
 	b.addBetween(h, payer, payee)
 	b.announce(&h.Escrow, h, h.payer, h.payee)
+	b.outliveEarlier(c)
 	return Result{}
 }
 
