@@ -473,3 +473,62 @@ func FuzzAStrangersPartyData(f *testing.F) {
 		isotest.Validate(t, append(b.written, b.Statement(&Page{Day: b.Book.Day, Number: 1, Entries: b.Entries}))...)
 	})
 }
+
+func TestTheCursorFollowsTheWalletsWordOnlyOnceTheRowsAreCurrent(t *testing.T) {
+	b, look := newBench(t), banking.Call{Account: banking.Pool, Cursor: 70}
+	b.Current = false
+	if b.call(banking.LookUp, look); b.Book.Cursor != 0 {
+		t.Error("rows that may be a backup's are taken to have every payment")
+	}
+	b.Current = true
+	b.call(banking.LookUp, look)
+	if b.call(banking.LookUp, banking.Call{Account: banking.Pool, Cursor: 60}); b.Book.Cursor != 70 {
+		t.Errorf("the cursor is %d", b.Book.Cursor)
+	}
+}
+
+func TestWhatAMessageSaysOfAllItsTransactionsIsPassedOnOrRefused(t *testing.T) {
+	const purpose = "<PmtTpInf><CtgyPurp><Cd>SALA</Cd></CtgyPurp></PmtTpInf>"
+	inHeader := func(message string) string { return strings.Replace(message, "</GrpHdr>", purpose+"</GrpHdr>", 1) }
+	untyped := strings.Replace(isotest.Set(transfer, "PmtTpInf", ""), "<PmtTpInf></PmtTpInf>", "", 1)
+	for _, message := range []string{inHeader(untyped), inHeader(isotest.Set(transfer, "PmtTpInf", "<CtgyPurp><Cd>SALA</Cd></CtgyPurp>"))} {
+		b := newBench(t)
+		if b.expect(message, "PDNG"); !strings.Contains(b.row(uetr).Order.Parties, "SALA") {
+			t.Errorf("the order has only %s", b.row(uetr).Order.Parties)
+		}
+		b.expect(untyped, "RJCT AM05")
+	}
+	newBench(t).expect(inHeader(transfer), "RJCT FF01")
+	newBench(t).expect(strings.Replace(transfer, "</CdtTrfTxInf>", "</CdtTrfTxInf><SplmtryData><Envlp><x/></Envlp></SplmtryData>", 1), "RJCT FF01")
+
+	b := newBench(t)
+	original, txID := credit("1", partiesOf(t))
+	b.calls(banking.Commit, original, "committed")
+	group := "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId><RtrRsnInf><Rsn><Cd>FOCR</Cd></Rsn></RtrRsnInf></OrgnlGrpInf>"
+	b.expect(strings.Replace(isotest.Return("R1", uetr, txID, "EUR", "1", noon), "<TxInf>", group+"<TxInf>", 1), "PDNG")
+	if parties := b.row(uetr + returnMark + "R1").Order.Parties; !strings.Contains(parties, "FOCR") || !strings.Contains(parties, "MD06") {
+		t.Errorf("the return has only %s", parties)
+	}
+}
+
+func TestAnOfferThatTheRowsHaveLostIsEndedAtTheHub(t *testing.T) {
+	b := newBench(t)
+	b.Current = false
+	lost, txID := credit("1", "")
+	b.calls(banking.Release, lost, "released")
+	if b.row("in-"+txID) == nil {
+		t.Fatal("the hub is left waiting")
+	}
+	b.owes("in-"+txID, "RJCT MS03")
+	b.calls(banking.Release, lost, "released")
+	b.owes("in-"+txID, "")
+	b.calls(banking.Commit, lost, "committed") // A restore of the ledger has brought it back.
+	b.owes("in-"+txID, noticeKind)
+
+	b.Current = true
+	unoffered, txID := credit("2", "")
+	if b.calls(banking.Release, unoffered, "released"); b.row("in-"+txID) != nil {
+		t.Error("the hub is told of a payment that it was never offered")
+	}
+	isotest.Validate(t, b.written...)
+}
