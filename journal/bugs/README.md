@@ -1165,8 +1165,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [5040](5040-a-connectors-totals-turn-negative.md) | B | A connector's status says that it has received and paid negative sums | an independent trial (G4) | fixed | `TestTotalsStayTrueBeyondSixtyFourBits` |
 | [5050](5050-a-retry-during-a-start-goes-round-the-lists.md) | C | A wallet that has just started pays through a refused connector, and the payment may be impossible to return | an independent trial (G5) | fixed | `TestARetryDuringAStartWaitsForTheListsAndBearsItsHoldersMark` |
 | [5060](5060-a-follower-far-behind-never-catches-up.md) | D | A distant replica that has missed 32 MiB of log never catches up, and one more failure stops the ledger | an independent trial (G6) | fixed | `TestADistantFollowerCatchesUpWithMoreLogThanALinkTakesAtOnce` |
+| [5080](5080-a-clock-put-right-stops-the-committee.md) | D | A notary's clock is put right while another is down, and the committee stops for as long as the step | an independent trial (G8) | fixed | `TestAClockThatIsPutBackBetweenBlocksStopsNothing` |
 | [5100](5100-a-slow-disk-keeps-the-lead.md) | E | A leader whose syncs take about a second keeps the lead for 20 s or more | an independent trial (G10) | fixed | `TestALeaderIsReplacedWhereverItsDiskLiesBetweenSlowAndHung` |
 | [5102](5102-late-acknowledgements-move-no-leader.md) | E | A leader that alone gets its followers' acknowledgements late keeps the lead | an independent trial (G10) | **open** | `TestALeaderThatAloneGetsItsAcknowledgementsLateHandsOver` |
+| [5120](5120-a-wallet-has-a-notary-listed-as-missing.md) | E | One wallet has an honest notary listed as missing, and other wallets leave it | an independent trial (G12) | fixed | `TestBatchesThatOneWalletHidesFromAMemberAreNotShownToTheLedgers` |
+| [5121](5121-forged-answers-lengthen-the-beat.md) | E | One wallet's forged answers put the whole network on a long beat | an independent trial (G12) | fixed | `TestOnlyAnswersThatALedgerHasCountedLengthenTheBeat` |
 | [5130](5130-a-restarted-origin-claims-too-late.md) | A | A stalled connector loses a universal payment, though the sender's wallet is back in time | an independent trial (G13, K8) | fixed | `TestAnOriginThatIsBackJustBeforeAnExpiryClaimsInTime` |
 | [5140](5140-a-replaced-standby-misses-payments-that-were-taken-over.md) | A | A connector loses a payment that it took over, though its other node is up and ready | an independent trial (G14) | fixed | `TestAReplacedNodeClaimsAPaymentThatItsPartnerTookOver` |
 | [5150](5150-a-list-lets-a-repeat-pay-again.md) | A | A repeated Open Payments call pays twice once a list has been asked for | an independent trial (G15, K16) | fixed | `TestARepeatPaysOnceThoughAListHasShownItsPayment` |
@@ -1195,6 +1198,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [5491](5491-a-refunded-order-is-charged-after-a-restore.md) | B | An order that was told `refunded` is charged after a restore | an independent trial (G49, K37) | **open** | `TestARefundedOrderIsNotChargedAfterARestore` |
 | [5500](5500-a-frozen-payer-makes-up-a-lost-hop.md) | C | After any restore, a frozen connector can empty its account | an independent trial (G50) | fixed | `TestAFrozenPayerMovesNothingOnItsOwnWordAfterARestore` |
 | [5510](5510-an-old-restore-leaves-a-mark-for-good.md) | D | After one restore from an earlier release's backup, a later pool or waiver stops all payments | an independent trial (G51) | fixed | `TestAnEarlierReleasesBackupThatIsReconciledSpoilsNoLaterWaiver` |
+| [6230](6230-verify-passes-without-the-last-volumes.md) | B | `relay archive verify` passes an archive that lacks its last volumes | a review (K23) | fixed | `TestAnArchiveThatLacksItsLastVolumeDoesNotPass` |
 | [6330](6330-a-freeze-in-mid-call-holds-a-payouts-money.md) | E | A freeze in the middle of a payout holds its money in the treasury account | an independent trial (K33) | limit | `TestAFreezeInMidCallHoldsOnePayoutsMoneyUntilItIsLifted` |
 | [7000](7000-torn-disks-on-a-starved-machine.md) | E | On a starved machine, six power cuts in a row become one outage that outlasts a deadline, and timely acceptances are refunded | a review | **open** | `TestTornDisksLoseNothingOnAStarvedMachine` |
 | [7050](7050-a-provider-aims-the-treasury.md) | C | A provider aims the treasury at the connector's own machine | a review | fixed | `TestAProviderCannotAimTheTreasuryAtItsOwnMachine` |
@@ -1207,6 +1211,27 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7302](7302-a-log-line-breaks-a-tests-json.md) | E | A line of a command's log breaks a test that reads its JSON | an independent trial | fixed | `TestLedgersReconcileUnderLoad` |
 | [7303](7303-a-cheat-may-never-throw-one-of-its-kinds.md) | E | A test demands every kind of cheat, and dice may leave one out | an independent trial | fixed | `TestPromisesHoldWithACheatingCarrier` |
 | [7310](7310-a-slow-backup-destroys-the-latest.md) | A | A slow backup to a store destroys both of the backups that the store keeps, and exits 0 | an independent trial | fixed | `TestABackupThatOthersHaveOvertakenLeavesThemWhole` |
+| [7311](7311-a-backup-passes-with-a-hole-in-the-store.md) | A | A backup to a store passes though the store lacks some of its history | an independent trial | fixed | `TestABackupDoesNotCountWhileOnlyOtherReplicasHaveItsHistory` |
+| [7312](7312-a-backup-hides-a-failed-upload.md) | E | One missing file makes a backup send no volume, and pass | an independent trial | fixed | `TestABackupSendsTheSoundVolumesAndFailsForOneThatLacksItsSeal` |
+| [7313](7313-a-drill-hides-the-ledgers-payments.md) | B | After a restore drill that used the ledger's store, statements lack its payments | an independent trial | fixed | `TestADrillThatUsesTheLedgersStoreHidesNoneOfItsPayments` |
+| [7314](7314-an-abandoned-era-hides-payments.md) | B | After a restore from an older backup and then from a newer one, statements lack payments | an independent trial | fixed | `TestAVolumeOfAnAbandonedEraHidesNoPaymentOfANewerBackup` |
+| [7315](7315-a-slow-store-holds-up-payments.md) | E | Repeats of old orders and a slow store hold up other customers' payments | an independent trial | fixed | `TestOldKeysThatWaitForTheArchiveLeaveRoomForOtherReads` |
+| [7316](7316-check-passes-a-corrupt-lone-replica.md) | E | `relay check` says ok for a lone replica that is marked corrupt | an independent trial | fixed | `TestACheckFailsForACorruptReplicaOnlyIfThatIsAlone` |
+| [7317](7317-a-stray-object-blocks-a-restore.md) | E | A stray object beside a store's backups blocks their restore | an independent trial | fixed | `TestAStrayObjectBlocksNoRestore` |
+| [7318](7318-verify-is-misled-by-a-drill.md) | B | `relay archive verify` can miss a lost volume after a restore drill | a review | **open** | `TestVerifyingFindsALostVolumeThoughADrillHasUsedTheStore` |
+| [7319](7319-an-old-seal-hides-an-abandoned-era.md) | B | Statements can lack payments after three restores under format 4.2 | a review | **open** | `TestAVolumeThatNamesNoEraHidesNoPaymentThoughItsEraBeganSoonAfterAnother` |
 | [7350](7350-two-releases-link-and-misread-each-other.md) | D | Nodes of release 4.3 link with later ones, and then stop or misread them | a review, and an independent trial | fixed | `TestAnUpgradeOfARunningNetworkLosesNothing` |
+| [7401](7401-a-gateway-denies-an-order-that-is-then-paid.md) | A | After its database is restored, a gateway rejects a payment that is then paid | an independent trial | fixed | `TestAnApprovedOrderThatHasYetToLockOutlivesTheDatabase` |
+| [7402](7402-a-rotated-token-returns-at-the-other-node.md) | C | A rotated token pays again after a restore, if the wallet's other node serves | an independent trial | fixed | `TestARotationStaysIfTheWalletsOtherNodeServesAfterARestore` |
+| [7403](7403-many-pending-payments-keep-a-gateway-shut.md) | D | A gateway does not start while its wallet has over 10,000 payments pending | an independent trial | fixed | `TestAGatewayStartsHoweverManyOtherPaymentsArePending` |
+| [7404](7404-a-late-return-pays-the-next-holder.md) | A | A hub's late return pays the next holder of a closed account | an independent trial | fixed | `TestAReturnFromBeyondTheHorizonDoesNotPayTheNextHolder` |
+| [7405](7405-a-gateways-account-cannot-be-closed.md) | E | A pooled account behind a gateway cannot be closed | an independent trial | fixed | `TestAnAccountBehindAGatewayCanBeClosed` |
+| [7406](7406-a-purpose-in-the-group-header-is-dropped.md) | E | A gateway drops a purpose that is in a message's group header | an independent trial | fixed | `TestWhatAMessageSaysOfAllItsTransactionsIsPassedOnOrRefused` |
+| [7407](7407-a-return-of-a-return-is-declined-unseen.md) | B | A hub is told that the receiver declined a payment which the other hub never saw | an independent trial | fixed | `TestAReturnCanBeReturnedAndAMemoMakesNoReturn` |
+| [7408](7408-a-pending-screening-of-cash-gets-3-seconds.md) | E | A core that takes over 3 s to screen cash is called down | an independent trial | fixed | `TestAPendingScreeningOfCashIsGivenTenSeconds` |
+| [7409](7409-a-moved-volume-keeps-a-gateway-shut.md) | D | A gateway does not start once an old volume of the archive has been moved away | an independent trial | fixed | `TestARepostNeedsNoVolumeFromBeforeThePool` |
+| [7410](7410-a-shelved-bill-stays-in-doubt.md) | E | After a wallet's key is revoked, an old bill stays in doubt for good | an independent trial | fixed | `TestShelvedBillsCanBeConfirmedAfterATheft` |
+| [7411](7411-bank-check-fails-a-core-that-answers-pending.md) | E | `relay bank check` fails a core that answers `pending` | an independent trial | fixed | `TestACoreMayAnswerPendingBeforeItDecides` |
+| [7412](7412-a-lost-offer-is-never-ended-at-the-hub.md) | E | After a gateway loses its database, its hub is not told that some offers have failed | an independent trial | fixed | `TestAnOfferThatTheRowsHaveLostIsEndedAtTheHub` |
 
 <!-- lab/bugs/list ends here. -->
