@@ -69,4 +69,4 @@ A restore is offline, so the first leader puts that right. It cannot tell a slow
 
 A site is one of an entry's free-form features, as a replica's duty is, so no signed structure changed. A replica with none counts as being at its host, so an existing ledger on one machine gets the alert unasked. One on three machines in one room does not, until its operator says so.
 
-What is left is [2412](bugs/2412-a-ledger-that-went-back-serves-on.md), the one limit in which a key can pay twice with no word from an operator.
+What is left is [2412](bugs/2412-a-ledger-that-went-back-serves-on.md), an open bug by which a key can pay twice with no word from an operator.

@@ -40,6 +40,6 @@ The default needs no suspension, since each load sets it from the configuration.
 
 ## What the table does not end
 
-A thief's deletions are [a limit](bugs/3560-a-thiefs-deletions.md).
+A thief's deletions are [open bug 3560](bugs/3560-a-thiefs-deletions.md).
 
 We expected the table to end [2418](bugs/2418-a-restore-revives-credentials.md) too, and it does not. A grant was suspended until its confirmation already, and whoever confirms cannot know which of its tokens was the last. The provider's token in a process that has slept is no row at all.

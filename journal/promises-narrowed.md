@@ -33,7 +33,7 @@ This page says what each came to. One is **restored** if the condition is gone, 
 | An acceptance must reach every honest notary | Excepted: the brief's deadline race allows either verdict between. Timely acceptances that go unpaid are bugs 453, 454, 1007 and 1500. |
 | A notary with a lost disk counts among the f | Excepted: it catches up before it votes, and is down until then. |
 | Atomic money can stay locked for good | Excepted beyond f faults. Within them it is bug 3021. |
-| Confirmed data outlives only a minority's disks | Excepted: the brief counts a transfer as saved by a majority. That a ledger can serve on unaware is a limit: 2412. |
+| Confirmed data outlives only a minority's disks | Excepted: the brief counts a transfer as saved by a majority. That a ledger can serve on unaware is open bug 2412. |
 | Answers after a restore | Bugs 2408, 2415, 2761 and 2763. |
 | Faults that need an operator | 436, 1008, 1325 and 1703 are fixed. The rest are 2100, 2314, 2422 and 2423. |
 | Lockup is only rationed | Open: 352, 420, 2140 and 2420. |

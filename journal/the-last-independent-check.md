@@ -92,7 +92,7 @@ They are scripts of their own, which are not in the tree.
 | Seven limits that were raised to minutes | As strict about bugs that never end. They would not notice a slowdown. |
 | `TestArchivesOutliveKillsOfNodesAndOfTheirStore` | As strict, but it failed on one core, and CI does not run it. |
 
-Of five hangs and holes that were offered as limits, 2314 and 2422 were accepted. The pages of 2418, 2423 and 2793 say why those were not.
+Of five hangs and holes that were offered as limits, 2314 and 2422 were accepted, and have since been opened again. The pages of 2418, 2423 and 2793 say why those were not.
 
 ## Not covered
 

@@ -73,7 +73,7 @@ func TestAStolenKeyStopsNoLedgerThatHasHeardItsMemberOrLoggedTheTheft(t *testing
 	})
 }
 
-// These two are the limit of bug 2412. The ledger serves on meanwhile, and then its loss is named.
+// These two are bug 2412. The ledger serves on meanwhile, and then its loss is named.
 
 func TestAWitnessThatReturnsLateStopsTheLedger(t *testing.T) {
 	forEachSize(t, func(c *cluster) {

@@ -17,14 +17,19 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-func TestANotaryThatLosesItsDiskAfterAWindingUpCopiesTheClosingsAndIsReadyOnItsOperatorsWord(t *testing.T) {
-	a, s := newArchived(t)
+// windUpAndWipe has every member wind the committee up, and n0 then lose its disk.
+func (a *aging) windUpAndWipe() {
 	for _, m := range a.members {
 		a.check(m.core.WindUp(a.committee.ID()))
 	}
 	a.run(time.Second)
 	a.wipe(0)
 	a.run(5 * time.Second)
+}
+
+func TestANotaryThatLosesItsDiskAfterAWindingUpCopiesTheClosingsAndIsReadyOnItsOperatorsWord(t *testing.T) {
+	a, s := newArchived(t)
+	a.windUpAndWipe()
 	if why := a.members[0].core.Unready(); why == nil || !strings.Contains(why.Error(), "relay admin wind-up "+a.committee.ID().String()) {
 		t.Errorf("before the word it says %v", why)
 	}

@@ -86,8 +86,8 @@ func TestAnExhibitCannotUndoAFastAbort(t *testing.T) {
 	}
 }
 
-// Only n0 has filed the verdict to execute, and no block has n3's yes any more. No ledger has a certificate.
-func TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember(t *testing.T) {
+// withASilentMembersYesPruned winds a committee up without n3, whose yes the verdict on a payment needs.
+func withASilentMembersYesPruned(t *testing.T) (*forest, protocol.Terms) {
 	f := newForest(t, 4, nobody)
 	f.split(f.on[0], 0, 1, 2)
 	p := f.due("p")
@@ -100,6 +100,12 @@ func TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember(t *testing.T
 	f.grow(time.Second)
 	f.kill(3)
 	f.windUp(0, 1, 2)
+	return f, p
+}
+
+// Only n0 has filed the verdict to execute, and no block has n3's yes any more. No ledger has a certificate.
+func TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember(t *testing.T) {
+	f, p := withASilentMembersYesPruned(t)
 	if f.certifies(p, 30*time.Second) {
 		t.Fatal("it gets a certificate")
 	}

@@ -10,4 +10,4 @@
 
 **The fix.** The answer names them all, which takes 32 bytes for each. The test covers the notary's side alone.
 
-**What remains.** A member that has lost its whole folder takes about 500 retired committees from each of the others at a start, since its limit on their calls drops the rest. It copies no closings of those that it misses until it starts again.
+**What remains.** A member that has lost its whole folder takes about 500 retired committees from each of the others at a start, since its limit on their calls drops the rest. It copies no closings of those that it misses until it starts again. That is [bug 6130](6130-a-wiped-notary-misses-retired-committees.md).

@@ -1,11 +1,10 @@
 # 2314. After a winding up, a notary with a new disk waits for its operator, and the others may not stop while a ledger may hold an escrow
 
-- State: limit
+- State: open
 - Class: D
 - Takes: a lost disk after a winding up
 - Found by: an independent trial
-- Checked by: an independent review, by reasoning. A lost store can never catch up with a log that has ended, so to call it ready would hide a fault that a restore of a ledger can make matter again. A silent ledger may hold an escrow.
-- Tests: `TestAStoreThatIsLostAfterAWindingUpMattersOnlyUntilEveryLedgerHasDone`, `TestALedgerTellsANotaryWhenItHasDoneWithACommittee`, `TestANotaryThatLosesItsDiskAfterAWindingUpCopiesTheClosingsAndIsReadyOnItsOperatorsWord`
+- Tests: `TestANotaryThatLosesItsDiskAfterAWindingUpIsReadyUnattended`, `TestAStoreThatIsLostAfterAWindingUpMattersOnlyUntilEveryLedgerHasDone`, `TestALedgerTellsANotaryWhenItHasDoneWithACommittee`, `TestANotaryThatLosesItsDiskAfterAWindingUpCopiesTheClosingsAndIsReadyOnItsOperatorsWord`
 
 **How it showed.** This is finding F14, on the unchanged programs of 4ac16274. Four members wound a committee up, and one then lost its disk. It took the old seat again, waited for a log that would never run, and was never ready.
 
@@ -26,10 +25,16 @@ A ledger that lies harms only its own escrows. Nothing is remembered, so a ledge
 
 **What is left** is two waits.
 
-| Who waits | Why nothing else is safe | The alarm, and what ends it |
+| Who waits | Why it waits | The alarm, and what ends it |
 |---|---|---|
 | The member with the new disk | It cannot tell an old disk from its latest, or a store that is lost from one that is only not mounted. If it testified from an old one it would deny its own votes, and 2540 shows two verdicts from that. The others cannot tell either, since a fast seal may be known only to the lost store and to a ledger. | `RelayNodeNotReady`. Its status and `/readyz` name `relay admin wind-up`. |
 | `may-stop` at the others, while a ledger may hold an escrow | A ruling needs a quorum of stores, and there are just that many. A silent ledger looks the same whether or not it holds an escrow. With one more member stopped, that escrow would stay locked. | The refusal names the charter's end, or the ledgers. It ends by itself when they have settled, or when the keeper expels one that is gone. |
 
 **Not built.** The frozen members could rule unasked on every payment that they hold, and hand the seals over. That would shorten both waits in most cases, but could not always end, since [some payments get no seal](3480-no-hop-has-a-verdict.md).
 The blocks that fixed [2780](2780-filed-verdict-and-silent-member.md) do not help, since a fast seal may never have reached the log. Nor does a snapshot, which has no member's own observations.
+
+## What is left to do
+
+**What to try.** Have the frozen members rule on all that they hold, and hand over to a successor committee. The lost store would then matter only to payments that get no seal.
+
+**The tests.** In the marked test the member with the new disk is still not ready after a minute. The second wait has no marked test. The unmarked tests pass, and keep the harm from growing.

@@ -1,13 +1,12 @@
 # 2406. An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow
 
-- State: limit
+- State: open
 - Class: A
 - Takes: a stall, from outside the network, that is longer than the connector's gap, and that keeps the origin from claiming too
 - Found by: a review
-- Checked by: an independent review. It found that the argument at the end holds, and that the brief makes the same exception. It then read the fix of bug 3641, and its two full floods.
-- Tests: `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap`, `TestAStarvedNetworkCostsNoConnectorAUniversalPayment`
+- Tests: `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing`, `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap`, `TestAStarvedNetworkCostsNoConnectorAUniversalPayment`
 
-**It is a limit only for a stall from outside.** A delay that Relay's own load brings about is a bug, as [3641](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) was. The evidence for that one's fix is only two full floods, in which no claim used half of its gap.
+**This page is about a stall from outside.** A delay that Relay's own load brings about is another bug, as [3641](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) was. The evidence for that one's fix is only two full floods, in which no claim used half of its gap.
 In a harsher one, where the ledger's leader had a twentieth of a core, a claim still took up to 4.7 s of a gap of over 7.
 
 **How it showed.** This is item K6 of a review of 4ac16274, which read the journal and ran nothing. An honest connector loses universal payments when its machine or a ledger's is starved, up to half of an account by default.
@@ -43,9 +42,15 @@ The origin was also waiting out its patience three times. [Bug 5130](5130-a-rest
 The last test starves a connector or a hub under wallets that keep to their credits, and under wallets that do not. That is evidence, and no proof for every load: [one flood on a full machine](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) cost a payment before its leader's rounds were bounded.
 
 **What the user sees, and what to do.** The connector logs `lost money` for each payment, with its cause, and counts it in its status. At most `universal_percent` of an account is at stake. The receiver is paid once, and the sender is refunded.
-The second test checks the cap and the reports. A connector that cannot bear this sets a longer `downtime`, a lower `universal_percent`, or `atomic_only`.
+`TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap` checks the cap and the reports. A connector that cannot bear this sets a longer `downtime`, a lower `universal_percent`, or `atomic_only`.
 
-**Why no system could do better.** The brief promises universal mode's safety only while delays stay within the published bounds. A further case may yet be mended, but no rule covers every stall. The first two tests cut a connector off for 15 s, where it has allowed itself a second, and drop the spare. Suppose that some rule kept it from losing, whoever was stalled and for however long.
+**Why it is hard to fix.** The brief promises universal mode's safety only while delays stay within the published bounds. A further case may yet be mended, but no rule covers every stall. The tests that starve a connector cut it off for 15 s, where it has allowed itself a second, and drop the spare. Suppose that some rule kept it from losing, whoever was stalled and for however long.
 Its outgoing ledger must pay a timely claim. Until the signature arrives, its incoming ledger sees just what it would see if the receiver had never signed and all who could carry the signature had died.
 In that second case it must refund the sender at some time, or a dead connector strands money. So it refunds at that time in the first case too, and any longer stall loses the payment.
 Only a party that both ledgers trust can tell the two apart, and that is atomic mode. [The connector's settings](../../docs/liquidity.md#what-universal-mode-can-lose) bound the harm.
+
+## What is left to do
+
+**What to try.** Have the origin ask the last ledger for the signature, and have the receiver's wallet send it to the first connector too, as [2408](2408-a-hop-expires-during-a-restore.md) describes. Each further way makes a loss take one more fault. None covers an endless stall of the incoming ledger.
+
+**The tests.** The marked test cuts a connector off for 15 s and drops the spare, and the connector loses 50,000 of its 200,000. The unmarked tests pass, and keep the harm from growing.

@@ -1,11 +1,10 @@
 # 2408. The suspense account or a connector bears a universal payment whose hop expired during a restore
 
-- State: limit
+- State: open
 - Class: A
 - Takes: a restore, with the sender's wallet down until its hop expires, or a connector that never reports
 - Found by: a review
-- Checked by: an independent review. It followed both cases through the connector's and the ledger's code, and found that each falls under the brief's exceptions for delays and for a party that cheats. It added the test of a connector that reports and hides the payment.
-- Tests: `TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce`, `TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOnce`, `TestAPaymentThatAConnectorHidesIsChargedOnceWhenItIsRepeated`
+- Tests: `TestAPaymentWhoseOriginIsDownThroughTheOutageIsBorneByItsSender`, `TestAPaymentThatAConnectorHidesReachesItsReceiverOnce`, `TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce`, `TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOnce`, `TestAPaymentThatAConnectorHidesIsChargedOnceWhenItIsRepeated`
 
 **What the user sees, and what to do.** There are two cases.
 
@@ -13,7 +12,7 @@
 - The sender's ledger loses a payment, and no connector on its route shows it. The sender has its money again, and the receiver keeps the payment, at that connector's cost. Nothing can be listed on that ledger, so `relay ledger restore` and `relay ledger breaks` name the lost window, and the latter names any connector that has not reported.
   The key is held back until it does, or the operator waives unknown keys. If the connector reports and hides the payment, a repeat is a new order. The sender is still charged only once, and the receiver's first payment stays that connector's gift.
 
-**Why no system could do better.** The brief promises a universal connector its money "only while message and ledger-commit delays stay within the bounds". A ledger that commits nothing until a hop has expired is beyond any bound.
+**Why it is hard to fix.** The brief promises a universal connector its money "only while message and ledger-commit delays stay within the bounds". A ledger that commits nothing until a hop has expired is beyond any bound.
 
 1. Let nothing from the receiver's side reach the first ledger before the first hop's expiry, since the ledger between and the sender's wallet are both down.
 2. The first ledger sees the same whether the receiver signed or not.
@@ -47,3 +46,9 @@ It also changes a long outage with no restore. The connector that cannot claim l
   There is a way that needs neither the IDs nor a warrant. The origin's letter to the first connector could have a digest of the last hop's ledger and ID. A receiver's wallet that has lost an origin would send its `Signed` to every connector on that ledger, and the one whose digest matches would claim.
   That lengthens every universal payment's letter, shows signatures to connectors that had no part in them, and needs the model of reconciling extended. It was not built either.
 - If the sender's ledger loses the payment and every connector keeps quiet, neither that ledger nor its wallet can find it. That is not strictly impossible to mend: the receiver's wallet could replay it, if it were given the stub and read its history at every other ledger's restore. That was not built. The sender keeps its money, at the quiet connector's own cost.
+
+## What is left to do
+
+**What to try.** The argument holds only if the first ledger is cut off from everybody. Have the receiver's wallet send its signature to the first connector, and replay what a sender's ledger has lost. The history above has both designs.
+
+**The tests.** In the first marked test the receiver is paid, the sender pays nothing, and a connector lacks 102. In the second, an order of 100 pays its receiver 200. The unmarked tests pass, and keep the harm from growing.

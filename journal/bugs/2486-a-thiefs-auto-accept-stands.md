@@ -17,6 +17,6 @@ To suspend only accounts' own choices is no better: the guides' merchants have o
 **Why the rows cannot show it.** The thief holds every secret that the wallet had, so it can leave the very rows that a customer's own choice would have left. A wallet that goes by the rows must treat both alike. Unlike a fee, a choice has no value that suits both.
 
 **The fix.** [A theft suspends](../kinds-of-rows.md) each customer's own choice, until the customer makes it again or the provider confirms `auto-accept`. The two earlier tries failed because offers that came meanwhile were refunded. They now wait, and are accepted once the choice is confirmed.
-The wallet's default stays in force, since it comes from the configuration. Where that is on, a thief can still delete a choice to be asked, which is [a limit](3560-a-thiefs-deletions.md).
+The wallet's default stays in force, since it comes from the configuration. Where that is on, a thief can still delete a choice to be asked, which is [open bug 3560](3560-a-thiefs-deletions.md).
 
 **Cost.** One confirmation after a theft or a lost key file, and one at the upgrade of a wallet that has had either. An offer whose deadline passes first is refunded.

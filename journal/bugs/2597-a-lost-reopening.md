@@ -1,11 +1,10 @@
 # 2597. Holders' histories are not told apart where a restore has lost a reopening
 
-- State: limit
+- State: open
 - Class: A
 - Takes: a restore that loses a reopening
 - Found by: a review
-- Checked by: an independent review. It found that no surviving hop of an incoming payment names its holder, so only the provider's records can. The first test has the closing and its repeat list each payment, and the key and the returns pay nothing again.
-- Tests: `TestAClosingDuringTheHaltListsThePaymentsThatWerePutBack`, `TestAPaymentStaysItsHoldersThoughARestoreLosesTheReopening`
+- Tests: `TestAHolderKeepsItsHistoryThoughARestoreLosesTheReopening`, `TestAClosingDuringTheHaltListsThePaymentsThatWerePutBack`, `TestAPaymentStaysItsHoldersThoughARestoreLosesTheReopening`
 
 **How it shows.** This is what remains of bugs 2320 and 2321. A restore loses a reopening, and reconciling puts the new holder's payments back. Until the provider repeats the closing and the reopening, the account has both holders' history. Afterwards the new holder's history lacks those payments, and it cannot return the ones that it received.
 The keys of those that it made are [mended](2767-a-lost-holders-key.md).
@@ -14,7 +13,7 @@ The keys of those that it made are [mended](2767-a-lost-holders-key.md).
 
 **What is fixed.** The loss was silent, and a return was told that there was no such payment. A closing during the halt now waits for the ledger to open, and answers with every payment that was put back on the account. A repeat of the closing gives the list again. A return of one that the account received fails as `holder_in_doubt`.
 
-## Why no system could do better
+## Why it is hard to fix
 
 The case needs a restore that loses confirmed changes, and so the loss of a majority of the ledger's disks.
 
@@ -31,3 +30,9 @@ A pooled account has no balance on the ledger. Its core is the book of record, a
 **What to do.** [Apportion them](../../docs/guides/provider.md#an-account-that-changed-hands-in-the-lost-window) from the provider's own records.
 
 **What was tried.** We let the provider name the new holder's entries as it repeats the reopening. [A trial found](../settling-lost-postings.md#what-the-trial-found) that it moved money wrongly, and it is undone.
+
+## What is left to do
+
+**What to try.** The argument assumes that only the ledger records a closing. Save each closing with an outside witness before it is answered, or hold the payments that are put back until the provider has apportioned them.
+
+**The tests.** In the marked test the next holder has paid its rent, and its history is empty. The unmarked tests pass, and keep the harm from growing.

@@ -1,11 +1,10 @@
 # 2684. A receiver that was told `paid` is not paid after a restore, if its sender's wallet misses the signature too
 
-- State: limit
+- State: open
 - Class: A
 - Takes: a restore, after the receiver's ledger and its wallet's disk are destroyed, and the origin and the connectors have lost the signature too
 - Found by: a review
-- Checked by: an independent review. It found that every copy of the signature is destroyed, and that the ledger is down beyond the brief's bounds. The test has the receiver's ledger list the payment, on four routes, and the suspense account pay it once.
-- Tests: `TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce`
+- Tests: `TestAReceiverThatWasToldPaidKeepsThePaymentThoughBothWalletsLoseTheirDisks`, `TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce`
 
 **How it shows.** It is what remains of bugs 2401 and [2800](2800-a-restarted-origin-has-no-spare.md). The last hop executes, and its receiver is told. Before the signature has reached a ledger that survives,
 every replica of the last ledger is destroyed with its wallet's disk, and the origin and the connectors lose their memory. The surviving hops are refunded. A spare that is still on the wire is lost in the same way, and an origin needs two looks to [notice a silent site](2669-spare-unused-when-a-site-goes-silent.md).
@@ -13,7 +12,7 @@ every replica of the last ledger is destroyed with its wallet's disk, and the or
 **What the user sees, and what to do.** The receiver's ledger lists the lost hop as `in_doubt`, with the payment's ID, the customer and the amount. Its operator finds `paid` in its own records, and [has the suspense account pay](../../docs/guides/reconciling.md#end-what-is-in-doubt), which happens at most once.
 The sender's wallet lists it from its refunded first hop, and the last connector from its refunded incoming one. If the restores have lost both of those too, any hop that is left has its next ledger list it. If none is left, the restore names the lost window.
 
-**Why no system could do better.** A majority of the last ledger's disks is destroyed, with every other copy of the signature, and that ledger commits nothing until every hop has expired. The brief excepts both. The part in which the receiver's wallet survives could be fixed, and is bug 2800. In the rest, the payment cannot be put back on every hop, for this reason.
+**Why it is hard to fix.** A majority of the last ledger's disks is destroyed, with every other copy of the signature, and that ledger commits nothing until every hop has expired. The brief excepts both. The part in which the receiver's wallet survives could be fixed, and is bug 2800. In the rest, the payment cannot be put back on every hop, for this reason.
 
 1. Let the receiver's side send whatever it likes to other firms before its hop executes, and wait until that is saved. Take two runs that are the same until its `Claim` is about to commit.
 2. In the first, the claim commits, the receiver reads its balance, and the site is destroyed before any later message leaves it.
@@ -39,3 +38,9 @@ It does not help if that disk is lost, or its power within a second, or if only 
 
 **Why the list is no fix.** By steps 1 to 5 the sender is refunded, and no connector is out of pocket. So the receiver can be paid only with the operator's money, and the loss moves and does not end.
 Intents were not built, since a wallet can save one and then decline. The list without them names every universal offer to that ledger that ran out in the lost window or the outage, and only the provider's own records can tell the paid ones from the rest.
+
+## What is left to do
+
+**What to try.** Attack step 2. Say `paid`, and free the money, only once the origin's ledger has saved the signature. That costs every universal payment a round trip and a commit.
+
+**The tests.** In the marked test the receiver is told `paid`, and has none of its 100 after the restore. The unmarked tests pass, and keep the harm from growing.

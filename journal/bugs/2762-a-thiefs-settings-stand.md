@@ -24,4 +24,4 @@ The account itself still shows its stored name, since that is what the provider 
 
 **The fix for holders.** A change of holder has no safe value: to ignore an honest one shows a former holder's history to the next. So after a theft the wallet [rebuilds those rows](../kinds-of-rows.md) from the closings and reopenings in the audit log, from which a thief can take nothing. Until that has ended, `relay suspended` lists `holders`.
 
-Other deletions, and the webhooks that a thief wrote off, are [a limit](3560-a-thiefs-deletions.md).
+Other deletions, and the webhooks that a thief wrote off, are [open bug 3560](3560-a-thiefs-deletions.md).

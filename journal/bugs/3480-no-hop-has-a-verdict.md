@@ -1,11 +1,10 @@
 # 3480. An atomic payment stays locked if its committee has lost its log and cannot rule, and no hop has the verdict
 
-- State: limit
+- State: open
 - Class: A
 - Takes: a committee that has lost its log, which takes more than f faulty members or a fault in the consensus engine, and then a silent member, a liar or more lost stores
 - Found by: a review
-- Checked by: an independent review. It found that a committee is wound up only after more than f faults, which the brief excepts, or a fault in the engine, of which none is known. The tests have the status name the locked payment, and the one right verdict follow when the silent member returns.
-- Tests: `TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember`, `TestALiarCannotUndoASealByWindingUp`
+- Tests: `TestAPaymentGetsItsVerdictThoughASilentMembersYesIsPruned`, `TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember`, `TestALiarCannotUndoASealByWindingUp`
 
 **What the user sees.** The money stays locked on every hop, and the order does not end. The notaries' status names the payment and the cause, and `RelayCommitteePaymentsLocked` fires.
 If some hop has the verdict, [connectors carry it to the rest](3021-a-silent-members-yes-is-pruned.md). It stops at a connector that is down, until that or its standby is back.
@@ -20,6 +19,12 @@ If some hop has the verdict, [connectors carry it to the rest](3021-a-silent-mem
 | Every member has lost a closing | Its verdicts exist nowhere. |
 | The committee lost its log under an earlier release | Its stores do not show who voted for a refusal. |
 
-**Why no system could do better.** The brief promises a verdict "with at most f of 3f+1 notaries faulty". With at most f faults the log goes on, a verdict is sealed, and nobody winds the committee up.
+**Why it is hard to fix.** The brief promises a verdict "with at most f of 3f+1 notaries faulty". With at most f faults the log goes on, a verdict is sealed, and nobody winds the committee up.
 A winding up is the remedy for a committee that is already beyond that bound. There a seal that no survivor has seen may exist, so to guess could give a payment both verdicts. Waiting keeps every balance right.
 The consensus engine is assumed to be correct here. If it is not, [no fork gives two verdicts](../forks.md) all the same.
+
+## What is left to do
+
+**What to try.** For sound members that have signed different rulings, agree on a ruling before signing it. For the first case, keep each member's yes until its payment has a seal, so that the others still have it. No fix is known where more than f stores are lost.
+
+**The tests.** The marked test has the table's first case, and the payment gets no certificate in 30 s. The other cases have no marked test. The unmarked tests pass, and keep the harm from growing.

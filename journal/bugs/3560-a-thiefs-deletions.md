@@ -1,16 +1,15 @@
 # 3560. What a thief of a wallet's key deletes from its rows is gone
 
-- State: limit
+- State: open
 - Class: A
 - Takes: the theft of a wallet's key
 - Found by: a review
-- Checked by: an independent review. It found that a thief's deletion is the very command that the wallet sends, and that no money is in a row. The test deletes every row, forges the confirmation, and still has the loss listed and neither a payment nor a deposit made twice.
-- Tests: `TestAThiefsDeletionsAreListedAndPayNothingTwice`
+- Tests: `TestAChoiceToBeAskedOutlastsAThiefsDeletions`, `TestAThiefsDeletionsAreListedAndPayNothingTwice`
 
 **How it shows.** This is what remains of [2762](2762-a-thiefs-settings-stand.md). After the revocation a customer's bill is "not found", a choice to be asked has given way to the default, or a webhook that was owed is never sent.
 A row that the wallet wrote once, such as the date from which its webhooks have their present IDs, is likewise lost if the thief changes it.
 
-## Why no system could do better
+## Why it is hard to fix
 
 Every promise assumes that keys stay secret, and promise 10 says that what a thief did before the revocation stands.
 
@@ -24,3 +23,9 @@ Money is not in the rows. Payments, their keys, cash and the audit log are escro
 **What the user sees.** After each revocation `relay suspended` lists `deletions`, which names the kinds of thing that may be gone, until the provider confirms it. A thief cannot write that confirmation beforehand. No order or cash is paid twice.
 
 **What to do.** Follow [the guide](../../docs/guides/keys.md#after-a-theft): compare those things with your own records, and take the theft's payments from an export in place of their webhooks.
+
+## What is left to do
+
+**What to try.** Have the ledger keep deleted rows for a horizon, and list those that were deleted since the theft, for the provider or the holder to confirm.
+
+**The tests.** In the marked test a customer has chosen to be asked, and the wallet accepts for it again. The unmarked tests pass, and keep the harm from growing.

@@ -6,7 +6,7 @@
 - Found by: an independent trial
 - Tests: `TestAClosingDuringTheHaltListsOnceWhatASettledBreakHasPaid`
 
-**How it showed.** The provider settled the account's three `undelivered` breaks before it repeated the closing, as its guide says. The closing then listed nothing, though two of those payments were the next holder's, and now counted as the last one's. So the limit [2597](2597-a-lost-reopening.md) was silent.
+**How it showed.** The provider settled the account's three `undelivered` breaks before it repeated the closing, as its guide says. The closing then listed nothing, though two of those payments were the next holder's, and now counted as the last one's. So bug [2597](2597-a-lost-reopening.md) was silent.
 
 **Cause.** The list had only escrows that date from the lost window, and a transfer from the suspense account bears the time of its settling.
 

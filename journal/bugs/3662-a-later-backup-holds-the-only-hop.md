@@ -6,7 +6,7 @@
 - Found by: an independent trial
 - Tests: `TestAPaymentThatOnlyALaterBackupHoldsIsPutBackFromItsWalletsSignatures`
 
-**How it shows.** Both customers were told `paid`. After the restores the last hop is listed as `in_doubt`, and the sender's key is unknown. That is no case of the limit [2991](2991-every-copy-of-a-signature-is-lost.md), since the files `signatures-sent` and `signatures-received` both have the proof.
+**How it shows.** Both customers were told `paid`. After the restores the last hop is listed as `in_doubt`, and the sender's key is unknown. That is no case of bug [2991](2991-every-copy-of-a-signature-is-lost.md), since the files `signatures-sent` and `signatures-received` both have the proof.
 
 **Cause.** A wallet looks for a signature only if its own ledger holds the first hop, and a connector brings it a frozen hop's stub only together with a signature.
 

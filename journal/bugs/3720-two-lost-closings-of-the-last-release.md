@@ -12,5 +12,5 @@
 
 **The fix.** A lost closing tells the core nothing, and a second one changes nothing only if the core or a key has named the present holder. Otherwise it counts.
 
-**Cost.** If one such closing is repeated twice, its holder's payments from the lost window are refused as `holder_in_doubt`, as they were in f2ee2c13 (bug 3105). The two histories differ only if the last holder has paid somebody, and a refusal is the lesser harm.
+**Cost.** If one such closing is repeated twice, its holder's payments from the lost window are refused as `holder_in_doubt`, as they were in f2ee2c13 (bug 3105). The two histories differ only if the last holder has paid somebody, and a refusal is the lesser harm. That is [bug 6070](6070-a-closing-that-is-repeated-twice.md).
 The test's core drops the wallet's marks. It does not run the old program.

@@ -13,7 +13,7 @@ If the core had posted the payment, it is not credited again, but the next holde
 **Cause.** The fix of [3721](3721-a-break-pays-the-next-holder.md) is in the ledger's `CloseAccount`. A pooled closing never sends that: it only records a deed on the provider's float. The break does name the customer as its payee, but nothing reads it.
 The core still has the payment's reservation, but its contract does not forbid removing such an account.
 
-**It is more than [limit 2597](2597-a-lost-reopening.md).** No closing is lost here. The account changes hands after the halt, while the ledger lists the break, so it is known whose money this is.
+**It is more than [bug 2597](2597-a-lost-reopening.md).** No closing is lost here. The account changes hands after the halt, while the ledger lists the break, so it is known whose money this is.
 
 **The fix.** The wallet reads the ledger's list first, and refuses the closing as `not_empty` while an open break names the account as its payer or payee.
 The check is not in the ledger's command, since that comes last: by then the account has been handed over, and a refusal would leave its holder without tokens or history.

@@ -12,7 +12,7 @@ A repeat of the order, which was told `paid`, is told `refunded`.
 On real processes with healthy disks, a loop of dismissals that did not wait for the ledger to finish lost 1 payment of 100, in one run of two. Two runs that waited lost none. So it takes a script, or a disk that is slower than a person.
 
 **What it breaks.** [Promise 7](../../docs/promises.md) says that a final answer never changes, and promise 11 lets a dismissal change one only into `paid`. The guide says that such a payment is paid again from the wallets' files, and that a proof which comes after a refund still pays the hop.
-No copy of the signature was destroyed, so this is not [limit 2991](2991-every-copy-of-a-signature-is-lost.md).
+No copy of the signature was destroyed, so this is not [bug 2991](2991-every-copy-of-a-signature-is-lost.md).
 
 **Cause.** The ledger waited only for its connectors, so it listed the escrow and let it be ended while the wallet was still in `Signatures.Seek`. When the signature has been read, `payAgain` finds the escrow no longer held, and drops it. The refund also voids the signature in the file.
 

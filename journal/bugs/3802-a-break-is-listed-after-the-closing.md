@@ -10,5 +10,5 @@
 
 **The fix.** After a restore, no account is closed until every connector has finished and every other ledger's wallet has checked. The refusal names those that have not, and the operator can waive them. A wallet that joins later and never runs needs that waiver too.
 
-**What it does not cover.** A waiver accepts this risk, as it does others. A closing during the halt did not wait at first, which was [bug 3970](3970-a-closing-during-the-halt.md).
+**What it does not cover.** After a waiver it can still happen, which is [bug 6040](6040-a-late-break-pays-the-next-holder.md). A closing during the halt did not wait at first, which was [bug 3970](3970-a-closing-during-the-halt.md).
 The ledger could instead remember each account that has been closed since its restore, and pay late breaks to the provider. That would cover a waiver too, and needs new state in the book and a command for pooled closings. It has not been built.

@@ -161,7 +161,7 @@ func TestTheCoreNamesJustThePostingsThatARestoreLosesForGood(t *testing.T) {
 	})
 }
 
-// This is the limit of bug 2410. One commit is as if only the sweep had sent it, and one as if the backup had another change at its cursor.
+// This is bug 2410. One commit is as if only the sweep had sent it, and one as if the backup had another change at its cursor.
 func TestEveryPostingThatARestoreLosesIsListedAndMadeOnce(t *testing.T) {
 	slow.Heavy(t)
 	w := newWorld(t)

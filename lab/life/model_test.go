@@ -120,7 +120,7 @@ func (e end) charged() bool  { return e.made() && !e.incoming && e.fee > 0 }
 func (e end) atTill() bool   { return e.kind == cash && e.holder.pooled }
 func (e end) onLedger() bool { return e.made() && !e.atTill() }
 
-// misplaced reports whether it is in an earlier holder's history, by the limit of bug 2597.
+// misplaced reports whether it is in an earlier holder's history, by bug 2597.
 func (e end) misplaced() bool { return e.putBack[side(e.incoming)] }
 
 func side(incoming bool) int {

@@ -12,29 +12,36 @@ import (
 	"example.com/relay/protocol"
 )
 
-// This is the limit of bug 2412. A's disk goes back with no restore, its wallet and one connector lose their heads, and the
+// repeatOnAnOldDisk puts A's disk back to before a payment, and repeats its order while c0, the only witness, is paused.
+func (d *disaster) repeatOnAnOldDisk(mode client.Mode) *order {
+	d.unaudited = true // The audit allows no key to pay twice.
+	a, witness := d.named["A/0"], d.named["c0"]
+	disk, pass := a.disk.(*ledgerDisk), func(wait time.Duration) { d.runUntil(d.now.Add(wait)) }
+	old := disk.CrashClone(vfs.CrashCloneCfg{})
+	o := d.send(time.Second, mode, workload.Accept, time.Minute)
+	o.Receiver = "B:1"
+	pass(6 * time.Second)
+	witness.pause()
+	a.kill(kept)
+	disk.Disk, a.term = old, 0
+	for _, name := range []string{"A/wallet", "dear", operator} {
+		d.named[name].kill(empty)
+		d.named[name].start()
+	}
+	a.start()
+	pass(5 * time.Second)
+	d.order(o)
+	pass(20 * time.Second)
+	return o
+}
+
+// This is bug 2412. A's disk goes back with no restore, its wallet and one connector lose their heads, and the
 // other connector, which alone remembers the payment, is frozen. Nothing that is up can tell that from a power cut.
 func TestARepeatThatPaysWhileEveryWitnessIsDownIsListedOnceOneReturns(t *testing.T) {
 	for _, mode := range bothModes {
 		rehearse(t, func(d *disaster) {
-			d.unaudited = true // The audit allows no key to pay twice.
-			a, witness := d.named["A/0"], d.named["c0"]
-			disk, pass := a.disk.(*ledgerDisk), func(wait time.Duration) { d.runUntil(d.now.Add(wait)) }
-			old := disk.CrashClone(vfs.CrashCloneCfg{})
-			o := d.send(time.Second, mode, workload.Accept, time.Minute)
-			o.Receiver = "B:1"
-			pass(6 * time.Second)
-			witness.pause()
-			a.kill(kept)
-			disk.Disk, a.term = old, 0
-			for _, name := range []string{"A/wallet", "dear", operator} {
-				d.named[name].kill(empty)
-				d.named[name].start()
-			}
-			a.start()
-			pass(5 * time.Second)
-			d.order(o)
-			pass(20 * time.Second)
+			o, a, witness := d.repeatOnAnOldDisk(mode), d.named["A/0"], d.named["c0"]
+			pass := func(wait time.Duration) { d.runUntil(d.now.Add(wait)) }
 			paid := d.confirmed[o]
 			if len(paid) != 2 || paid[0].ID == paid[1].ID {
 				t.Fatalf("set-up: in %s mode the order has paid %d times", mode, len(paid))

@@ -63,6 +63,15 @@ func TestAClaimOfAnEscrowInDoubtDoesNotKeepItsConnectorOutOfUniversalMode(t *tes
 	})
 }
 
+// loseEverySignature keeps the news of a payment over some ledgers from all but its receiver, and has every wallet and connector forget it.
+func (d *disaster) loseEverySignature(ledgers string) {
+	d.spec.signedLost = true
+	d.at(time.Second+90*ms, d.named[fmt.Sprint("c", len(ledgers)-1)].pause)
+	d.forgetAll(time.Second + 201*ms)
+	d.runUntil(d.end)
+	d.awaitBooks()
+}
+
 // Every copy of the signature is destroyed, so the earlier hops are refunded. The receiver's operator is told, and pays from its suspense account.
 func TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce(t *testing.T) {
 	slow.Medium(t)
@@ -70,11 +79,7 @@ func TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce(t *testin
 		for _, outage := range []time.Duration{flightDeadline + time.Second, time.Minute} {
 			last := loss[0][len(loss[0])-1:]
 			_, counts := flight{ledgers: loss[0], lost: loss[1], answer: 100 * ms, down: 200 * ms, outage: outage}.play(t, func(d *disaster) {
-				d.spec.signedLost = true
-				d.at(time.Second+90*ms, d.named[fmt.Sprint("c", len(loss[0])-1)].pause)
-				d.forgetAll(time.Second + 201*ms)
-				d.runUntil(d.end)
-				d.awaitBooks()
+				d.loseEverySignature(loss[0])
 				listed := d.doubts(last)
 				if !slices.Contains(d.received[d.orders[0]], client.Paid) || d.available(last, "1") != customerBalance {
 					t.Fatalf("set-up: %v, and the receiver is told %v", loss, d.received[d.orders[0]])
@@ -94,11 +99,16 @@ func TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce(t *testin
 	}
 }
 
+// keepTheOriginDown plays longOutage to its end without the sender's wallet.
+func (d *disaster) keepTheOriginDown() {
+	d.away("A/wallet", 1500*ms, 40*time.Second)
+	d.runUntil(d.end)
+}
+
 // The sender's wallet cannot claim, and its hop expires while the ledgers between are down. The connector that is left unpaid lists that.
 func TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce(t *testing.T) {
 	longOutage.play(t, func(d *disaster) {
-		d.away("A/wallet", 1500*ms, 40*time.Second)
-		d.runUntil(d.end)
+		d.keepTheOriginDown()
 		owed := slices.DeleteFunc(d.awaitBooks().breaks["C"], openDoubt)
 		if len(owed) != 1 || owed[0].Kind != protocol.Unpaid || owed[0].Payee != "c3" || owed[0].Amount != 102 {
 			t.Errorf("C lists %+v", owed)
@@ -131,27 +141,33 @@ func TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOn
 	})
 }
 
+// repeatAHiddenPayment has A lose a payment to B:1, of which no connector shows anything, and repeats its order twice.
+func (d *disaster) repeatAHiddenPayment() *order {
+	d.listener = func(from *machine, e node.Envelope) {
+		switch m := e.Message.(type) {
+		case *protocol.Replay:
+			m.Stub, m.Proof = nil, nil
+		case *protocol.Request:
+			if _, lists := m.Body.(*protocol.Break); lists {
+				m.Body = &protocol.GetBalance{Account: from.Name}
+			}
+		}
+	}
+	o := d.send(time.Second, client.Universal, workload.Accept, 5*time.Minute)
+	o.Receiver = "B:1"
+	d.lose("A", 0, 4*time.Second, time.Second)
+	d.runUntil(d.now.Add(time.Minute))
+	for range 2 {
+		d.order(o)
+		d.runUntil(d.now.Add(time.Minute))
+	}
+	return o
+}
+
 // The connector reports, and shows the sender's wallet nothing. The repeat is then a new order, and the first payment is that connector's gift.
 func TestAPaymentThatAConnectorHidesIsChargedOnceWhenItIsRepeated(t *testing.T) {
 	attack(t, func(d *disaster) {
-		d.listener = func(from *machine, e node.Envelope) {
-			switch m := e.Message.(type) {
-			case *protocol.Replay:
-				m.Stub, m.Proof = nil, nil
-			case *protocol.Request:
-				if _, lists := m.Body.(*protocol.Break); lists {
-					m.Body = &protocol.GetBalance{Account: from.Name}
-				}
-			}
-		}
-		o := d.send(time.Second, client.Universal, workload.Accept, 5*time.Minute)
-		o.Receiver = "B:1"
-		d.lose("A", 0, 4*time.Second, time.Second)
-		d.runUntil(d.now.Add(time.Minute))
-		for range 2 {
-			d.order(o)
-			d.runUntil(d.now.Add(time.Minute))
-		}
+		o := d.repeatAHiddenPayment()
 		cost := protocol.Amount(o.answer.Cost)
 		if sender, receiver := d.available("A", "1"), d.available("B", "1"); sender != customerBalance-cost || receiver != customerBalance+200 {
 			t.Errorf("the repeat costs %d, the sender ends with %d, and the receiver with %d", cost, sender, receiver)
@@ -162,13 +178,18 @@ func TestAPaymentThatAConnectorHidesIsChargedOnceWhenItIsRepeated(t *testing.T) 
 	})
 }
 
+// forgetTheLocalOffer has the wallet of restoreLocalOffer lose its disk too, and waits until long after the expiry.
+func (d *disaster) forgetTheLocalOffer() {
+	d.forgetAll(4500 * ms)
+	d.runUntil(d.now.Add(10 * time.Minute))
+}
+
 // The ledger and its wallet lose all that they have had since the backup. Only the sender's receipt, if it has kept that, can show how the payment ended.
 func TestAPaidPaymentWithinOneLedgerIsListedAfterARestoreAndPaidAtMostOnce(t *testing.T) {
 	slow.Medium(t)
 	for _, kept := range []bool{true, false} {
 		restoreLocalOffer(t, workload.Accept, 2500*ms, func(d *disaster) {
-			d.forgetAll(4500 * ms)
-			d.runUntil(d.now.Add(10 * time.Minute))
+			d.forgetTheLocalOffer()
 			o, listed := d.orders[0], d.doubts("A")
 			if told := d.received[o]; len(listed) != 1 || !listed[0].Frozen() || !slices.Contains(told, client.Paid) || slices.Contains(told, client.Refunded) {
 				t.Fatalf("the receiver is told %v, and A lists %+v", told, listed)

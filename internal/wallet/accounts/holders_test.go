@@ -337,7 +337,7 @@ func TestAPaymentStaysItsHoldersThoughARestoreLosesTheReopening(t *testing.T) {
 	}
 }
 
-// This is the limit of bug 2597: nobody knows when the lost reopening was.
+// This is bug 2597: nobody knows when the lost reopening was.
 func TestAClosingDuringTheHaltListsThePaymentsThatWerePutBack(t *testing.T) {
 	slow.Medium(t)
 	f := newFirm(t)

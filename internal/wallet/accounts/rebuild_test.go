@@ -123,21 +123,23 @@ func TestHoldersAreListedAsSuspendedWhileTheAuditLogIsOutOfReach(t *testing.T) {
 	f.wantMemos("A:1", "first deposit")
 }
 
-// This is the limit of bug 3560.
+// deleteEveryRow also forges the provider's word that it has dealt with that.
+func deleteEveryRow(t *state.Tx) {
+	for row := range t.Scan("", "", false) {
+		t.Delete(row.Key)
+	}
+	t.Put("confirmed deletions", make([]byte, len(state.Theft{})))
+}
+
+// This is bug 3560.
 func TestAThiefsDeletionsAreListedAndPayNothingTwice(t *testing.T) {
 	slow.Medium(t)
 	f := newFirm(t)
 	f.pay("rent", "A:1", "B:1", 100, "paid")
 	slip := client.Cash{Key: "slip", Amount: 500}
 	f.Check(second(f.api.Deposit(t.Context(), "A:1", slip)))
-	everything := func(t *state.Tx) {
-		for row := range t.Scan("", "", false) {
-			t.Delete(row.Key)
-		}
-		t.Put("confirmed deletions", make([]byte, len(state.Theft{})))
-	}
 	for range 2 {
-		if ids := f.rob(everything); !slices.Equal(ids, []string{"deletions"}) {
+		if ids := f.rob(deleteEveryRow); !slices.Equal(ids, []string{"deletions"}) {
 			t.Errorf("these are suspended: %v", ids)
 		}
 		f.pay("rent", "A:1", "B:1", 100, "paid")

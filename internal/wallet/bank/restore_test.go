@@ -51,13 +51,18 @@ func TestAReinstatedPaymentIsPostedOnceAtEitherEnd(t *testing.T) {
 	}
 }
 
-func TestAPaymentThatARestoreLosesForGoodIsReportedWhileOthersGoOn(t *testing.T) {
-	slow.Test(t)
-	w := newWorld(t)
+// loseAPosting has a restore lose a payment of 70 from A:1, which the core has posted to a pooled account.
+func (w *world) loseAPosting() func() client.BankStatus {
 	backup := w.Backup("A/0")
 	w.pay("a", "A:1", "A:2541", 70, "paid")
 	w.agree(w.a, "A", map[string]int64{"2541": 1070})
-	status := w.restore("A", backup)
+	return w.restore("A", backup)
+}
+
+func TestAPaymentThatARestoreLosesForGoodIsReportedWhileOthersGoOn(t *testing.T) {
+	slow.Test(t)
+	w := newWorld(t)
+	status := w.loseAPosting()
 	w.Eventually("a difference", func() bool {
 		w.pay(client.NewKey(), "A:2", "A:2542", 1, "paid")
 		return status().Difference != 0

@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/internal/ledger/native/book"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/protocol"
+)
+
+func TestASoundMajorityServesUnattendedThoughOneOfItWasDemoted(t *testing.T) {
+	bugs.Open(t, 2422, bugs.Always)
+	c := withADemotedSurvivor(t)
+	unanswered := c.unanswered("wallet", "1")
+	if c.pass(time.Minute); unanswered() {
+		t.Error("two sound replicas of three have been in touch for a minute, and a transfer has no answer")
+	}
+}
+
+func TestAKeyPaysOnceThoughTheOperatorWaivesOldKeys(t *testing.T) {
+	bugs.Open(t, 6051, bugs.Always)
+	c := forgetful(t, 1, 0).up()
+	c.upgradeBadCopies(func(h *host) { must(t, h.disk.RemoveAll("/data/archive")) })
+	c.member("operator").ok(&protocol.Waive{Connector: book.OldKeys})
+	wallet := c.member("wallet")
+	balance := func() protocol.Amount {
+		return wallet.ok(&protocol.GetBalance{Account: "2"}).(*protocol.Balance).Available
+	}
+	had := balance()
+	wallet.ask(transfer(1))
+	if again := balance() - had; again != 0 {
+		t.Errorf("a repeat of the first transfer pays %d again", again)
+	}
+}
+
+// Only one disk is old. The replica that missed the transfer is sound, and the third is down with the only caller that saw it.
+func TestAWrongVouchLosesNoConfirmedTransfer(t *testing.T) {
+	bugs.Open(t, 6052, bugs.Always)
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.pass(time.Second)
+	leader, behind := c.leader(), c.follower()
+	stale := c.without(leader, behind)[0]
+	old := stale.backUp()
+	c.kill(behind)
+	wallet := c.member("wallet")
+	wallet.ok(transfer("rent"))
+	confirmed := wallet.ok(&protocol.GetBalance{Account: "2"}).(*protocol.Balance).Available
+	for _, h := range []*host{wallet.host, leader, stale} {
+		c.kill(h)
+	}
+	clear(c.leaders)
+	stale.disk = old
+	c.startWith(stale, Options{Vouched: true})
+	c.startWith(behind, Options{Vouched: true})
+	c.member("operator").do(&protocol.GetBalance{Account: "2"}, func(r *protocol.Reply) {
+		if b, ok := r.Body.(*protocol.Balance); ok && b.Available != confirmed {
+			t.Errorf("the ledger confirmed a balance of %d, and now serves %d", confirmed, b.Available)
+		}
+	})
+	c.pass(30 * time.Second)
+}
+
+// Each cluster is one site's view of the same history. A majority were moved in turn, and the two sites are then cut off from each other.
+func TestAWrongWordThatTheOtherMachinesAreOffMakesNoSecondLedger(t *testing.T) {
+	bugs.Open(t, 6053, bugs.Always)
+	oldSite, newSite := newCluster(t, 3, 0).up(), newCluster(t, 3, 0).up()
+	left := oldSite.moveInTurn(oldSite.replicas[:2])
+	newSite.moveInTurn(newSite.replicas[:2])
+	newSite.sever(newSite.replicas[2])
+	for _, h := range oldSite.replicas[:2] {
+		oldSite.kill(h)
+	}
+	for i, h := range oldSite.replicas[:2] {
+		h.place, h.disk = "", left[i]
+		oldSite.startWith(h, Options{OldMachinesOff: true})
+	}
+	confirmed := 0
+	for i, c := range []*cluster{oldSite, newSite} {
+		c.member("wallet").do(&protocol.Transfer{Slot: slot("1", i), Payee: "carol", Amount: opening * 2 / 3}, func(r *protocol.Reply) {
+			if r.Refusal == protocol.OK {
+				confirmed++
+			}
+		})
+		c.pass(20 * time.Second)
+	}
+	if confirmed != 1 {
+		t.Errorf("two thirds of an account's balance was spent at %d sites", confirmed)
+	}
+}
