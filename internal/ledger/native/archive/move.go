@@ -62,7 +62,7 @@ func (m Move) Run() (stored int, damage error) {
 		if err == nil {
 			stored++
 		} else if left, unknown := files.Exists(m.Disk, m.Disk.PathJoin(m.Folder, v.Name)); left || unknown != nil { // Or its replica has just shipped it.
-			if damage = errors.Join(damage, err); !unsealed(err) {
+			if damage = errors.Join(damage, err, unknown); !unsealed(err) {
 				return stored, damage
 			}
 		}
