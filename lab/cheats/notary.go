@@ -113,6 +113,9 @@ func (n *crookedNotary) answer(now protocol.Instant, m *protocol.Submit) bool {
 	var first How
 	p := &poll{Submit: m, verdicts: m.Verdicts()}
 	p.tree = protocol.NewTree(p.verdicts)
+	if s := n.seat(m.Committee); s != nil && m.Fast && n.will.InTurn {
+		n.takeTurn(now, s, p)
+	}
 	for i, r := range m.Responses() {
 		var leaders []string
 		for _, id := range r.Ledgers {

@@ -14,13 +14,19 @@ type poll struct {
 	leaders  [][]string // Of each response's ledgers.
 }
 
+// takeTurn gives a batch's first payment, and so its vote, the next of the cheats. Carriers and mere voters cheat otherwise, so each has its own turns.
+func (n *crookedNotary) takeTurn(now protocol.Instant, s *seat, p *poll) {
+	first, carries := p.verdicts[0].Payment, p.Carrier == s.latest.Member
+	if wants := n.will.Wants(); len(wants) > 0 && n.payments[first] == "" {
+		n.payments[first] = wants[n.turns[carries]%len(wants)]
+		n.turns[carries]++
+		n.will.Decide(Deed{now, first, n.payments[first]})
+	}
+}
+
 // vote does with a batch as a cheat says.
 func (n *crookedNotary) vote(how How, s *seat, p *poll) {
 	root, carries := p.tree.Root(), p.Carrier == s.latest.Member
-	if wants := n.will.Wants(); n.will.InTurn && how != "" && len(wants) > 0 {
-		how = wants[n.turns[carries]%len(wants)]
-		n.turns[carries]++
-	}
 	votes := protocol.Votes{Committee: p.Committee, Fast: true, Epoch: s.epoch, Roots: []protocol.Hash{root}, Member: s.latest.Member}
 	seal := votes.Seal()
 	votes.Signature = n.config.Key.Sign(seal.Statement(votes.Tree().Root()))
