@@ -109,7 +109,7 @@ func (l *leader) hasSpaceFor(c *intake.Command, level space.Level) bool {
 	case *protocol.Bar:
 		return level < space.AtFloor || l.book.Awaiting(m.Terms.ID()) != nil
 	case *protocol.Void:
-		return level == space.Ample || c.Asker.(*caller).Wallet && l.followsRefund(m.Slot)
+		return level == space.Ample || c.Asker.(*caller).Wallet && (endsTakenOrder(m) || l.followsRefund(m.Slot))
 	case *protocol.Administer:
 		return level == space.Ample || l.freezes(m, level)
 	case *protocol.Prepare:
@@ -126,6 +126,11 @@ func (l *leader) freezes(m *protocol.Administer, level space.Level) bool {
 	}
 	return m.Act == protocol.Freeze && (level < space.AtFloor || l.book.Balance(m.Account).Standing == protocol.Active ||
 		m.Payer == protocol.Mint && !l.book.FrozenByOperator(m.Account))
+}
+
+// endsTakenOrder reports whether a wallet's Void is the end of an order that it has confirmed. That of any other order has no deadline.
+func endsTakenOrder(m *protocol.Void) bool {
+	return m.Deadline != 0 && len(m.Note) > 0 && m.Note[0] != protocol.RecordMark && m.Note[0] != protocol.InscriptionMark
 }
 
 // followsRefund reports whether a slot's void would record the end of an order whose money has come back.

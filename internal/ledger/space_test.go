@@ -522,3 +522,14 @@ func TestANewLeaderShowsThatItCannotKnowWhatAConnectorWasRefused(t *testing.T) {
 		t.Errorf("it shows %+v", s)
 	}
 }
+
+func TestALedgerAtItsFloorEndsAnOrderThatItsWalletHasConfirmed(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	c.disks()[c.leader()] = atFloor
+	c.pass(time.Second)
+	wallet, note := c.member("wallet"), []byte("an order")
+	wallet.ok(&protocol.Void{Slot: slot("1", "confirmed"), Note: note, Deadline: c.now})
+	wallet.want(protocol.DiskFull, &protocol.Void{Slot: slot("1", "new"), Note: note})
+	wallet.want(protocol.DiskFull, &protocol.Void{Slot: slot("1", "record"), Note: []byte{protocol.RecordMark}, Deadline: c.now})
+	c.member("carol").want(protocol.DiskFull, &protocol.Void{Slot: slot("carol", "hop"), Note: note, Deadline: c.now})
+}

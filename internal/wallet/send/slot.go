@@ -151,8 +151,8 @@ func (s *Sender) void(p *payment) {
 	}
 	p.Locked = p.Locked || s.mayPredate(p) || s.Restores.Order(&p.note, p.slot.Time)
 	void := &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}
-	if p.unattended || p.keeping >= writing { // It was taken, so it must end even if its key has since become too old.
-		void.Deadline = min(p.slot.Time, s.now)
+	if p.unattended || p.keeping >= writing { // It was taken, so it must end even if its key has since become too old, or the disks are short.
+		void.Deadline = min(cmp.Or(p.slot.Time, s.now), s.now)
 	}
 	s.home.Request(void, p.ticket().reply(s.voided))
 }

@@ -158,3 +158,21 @@ func TestAnOrderThatGetsAnErrorForSpaceDoesNotUseUpItsKey(t *testing.T) {
 		})
 	}
 }
+
+// A ledger that is short of space takes only a Void with a deadline. The order's key has no time to give for one.
+func TestOnlyTheVoidOfAnOrderThatWasTakenHasADeadline(t *testing.T) {
+	for _, taken := range []bool{true, false} {
+		c := newCounter(t)
+		if taken {
+			c.PayFor(nil, spaceOrder, nil)
+		} else {
+			c.PayFor(nil, spaceOrder, func(client.Payment, *client.Error) {})
+		}
+		c.Round("")
+		tag, _ := c.agree()
+		c.Round("A/0", &protocol.Reply{Tag: tag, Refusal: protocol.DiskFull})
+		if _, voids := asked[*protocol.Void](c); len(voids) != 1 || (voids[0].Deadline != 0) != taken {
+			t.Errorf("taken %v: it sends %+v", taken, voids)
+		}
+	}
+}
