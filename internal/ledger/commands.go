@@ -16,8 +16,9 @@ func (l *leader) receives(c *caller, terms *protocol.Terms) bool {
 	return c.Wallet && l.directory.Member(c.Name).Firm.Granted(protocol.Signing, terms.Receiver)
 }
 
-func (l *leader) queueCommand(c *caller, m *protocol.Request) {
-	refusal := book.Check(m.Body)
+// queueCommand is given one that has passed book.Check.
+func (l *leader) queueCommand(c *caller, m *protocol.Request, found intake.Found) {
+	refusal := protocol.OK
 	if bar, ok := m.Body.(*protocol.Bar); ok && !l.receives(c, &bar.Terms) {
 		refusal = protocol.NotAuthorized // A bar costs its maker nothing, so a stranger could use them all up.
 	}
@@ -50,17 +51,17 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 		l.noteCrowded(c, m.Body, refusal)
 	}
 	if refusal == protocol.OK {
-		refusal = l.admit(c, m)
+		refusal = l.admit(c, m, found)
 	}
 	if refusal != protocol.OK {
 		l.callers.Refuse(c, m.Tag, refusal)
 	}
 }
 
-func (l *leader) admit(c *caller, r *protocol.Request) protocol.Refusal {
+func (l *leader) admit(c *caller, r *protocol.Request, found intake.Found) protocol.Refusal {
 	m := &intake.Command{
-		Command: book.Command{Caller: c.Key, Operator: c.Operator, Body: r.Body, Term: r.Term},
-		Member:  c.Name, Connector: c.Connector, Asker: c, Tag: r.Tag, KeptTag: keptTag(r), Within: r.Within, NotBefore: l.notBefore(c, r.Body),
+		Command: book.Command{Caller: c.Key, Operator: c.Operator, Body: r.Body, Term: r.Term}, Found: found,
+		Member: c.Name, Connector: c.Connector, Asker: c, Tag: r.Tag, KeptTag: keptTag(r), Within: r.Within, NotBefore: l.notBefore(c, r.Body),
 	}
 	if c.Swamped() && !l.intake.Reserved(m) {
 		return protocol.Busy

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/relay/internal/ledger/native/book"
@@ -78,7 +79,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	e.Wallet, e.Mark = l.walletToName(), l.nextMark()
 	for i, c := range commands {
 		book.Expect(&commands[min(i+2, len(commands)-1)].Command, &commands[min(i+4, len(commands)-1)].Command)
-		c.TurnedAway = !l.hasSpaceFor(c, l.levelFor(c, level))
+		c.TurnedAway = c.Found.Repeat || !l.hasSpaceFor(c, l.levelFor(c, level))
 		if !c.TurnedAway {
 			l.writer.Add(&c.Command)
 		}
@@ -119,10 +120,19 @@ func (l *leader) carryOut(c *intake.Command) book.Result {
 	asker, _ := c.Asker.(*caller)
 	defer l.callers.Applying(asker, 0)
 	if c.TurnedAway {
-		return l.book.TurnAway(&c.Command)
+		r := l.book.TurnAway(&c.Command)
+		if c.Found.Repeat && r.Refusal == protocol.DiskFull {
+			r.Refusal = protocol.Busy // Its escrow has since been forgotten or put back, so it must be judged again.
+		}
+		return r
 	}
 	l.callers.Applying(asker, c.KeptTag)
-	return l.book.Apply(&c.Command)
+	r := l.book.Apply(&c.Command)
+	if len(c.Found.Filled) > 0 && r.Refusal == protocol.OK {
+		r.Received = cmp.Or(r.Received, new(protocol.Received))
+		r.Received.Filled = append(c.Found.Filled, r.Received.Filled...)
+	}
+	return r
 }
 
 // newEntry returns one with no content.

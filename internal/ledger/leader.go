@@ -43,6 +43,7 @@ type leader struct {
 	beating
 
 	reads     reads
+	lookups   lookups
 	service   service
 	heads     heads
 	witnesses witnesses
@@ -67,6 +68,7 @@ func newLeader(r *Replica) *leader {
 	r.book.ClearMarks()
 	l.intake, l.checker = intake.New(r.book, r.group, r.chunk), proofs.New(r.book)
 	l.intake.Undatable = l.between
+	l.lookups.room.Size = intake.LaneRoom
 	l.asker = questions.New(r.book, &r.out, &r.shortages, r.directory, l.term)
 	l.verdicts = verdicts.NewDesk(r.book, l.checker, l.intake, l.asker, r.directory)
 	l.lister = listing.New(r.clock, r.key, protocol.Digest("ledger echoes", &r.seed, &l.term), &r.out)
@@ -161,7 +163,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 			*protocol.ReadHops, *protocol.GetBreaks, *protocol.ListAccounts:
 			l.queueRead(c, m)
 		default:
-			l.queueCommand(c, m)
+			l.takeCommand(c, m)
 		}
 	}
 }
@@ -219,6 +221,7 @@ func (l *leader) ready(now protocol.Instant) {
 	}
 	l.searchForLostKeys(now)
 	l.noteBreak(now, logTime)
+	l.serveLookups()
 	l.answer(l.intake.Enter(logTime))
 	// Votes wait for the next entry, since to count them sooner would settle nothing sooner, and signatures are cheaper by the batch.
 	if l.verdicts.Heard() == 0 || l.mayPropose(now) {
@@ -237,6 +240,7 @@ func (l *leader) ready(now protocol.Instant) {
 	l.callers.Ready(l.portion.of(maxScan))
 	l.lister.Ready(now, l.strain)
 	l.callers.Flush()
+	l.wakeForLookups()
 	l.wakeToTick(now)
 	l.lull(now)
 }

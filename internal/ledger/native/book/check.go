@@ -99,7 +99,9 @@ func validSlot(s protocol.Slot, note []byte) bool {
 
 func validReceive(m *protocol.Receive) bool {
 	tooLong := func(c protocol.Consent) bool { return len(c.Proof.Path) > protocol.MaxPath }
-	badRecord := func(v protocol.Void) bool { return !validSlot(v.Slot, v.Note) || len(v.Note) > protocol.MaxRecord }
+	badRecord := func(v protocol.Void) bool { // A later attempt would have the book read the earlier ones.
+		return !validSlot(v.Slot, v.Note) || v.Attempt != 0 || len(v.Note) > protocol.MaxRecord
+	}
 	badOffer := func(o protocol.Offered) bool {
 		return len(o.Consents) == 0 || len(o.Consents) > protocol.MaxConsents || slices.ContainsFunc(o.Consents, tooLong)
 	}

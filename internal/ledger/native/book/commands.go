@@ -113,7 +113,7 @@ func (b *Book) Apply(c *Command) Result {
 	return Result{Refusal: b.reconcile(c)}
 }
 
-// TurnAway answers a command for which there is no space, and changes nothing. A repeat is still told what was done.
+// TurnAway answers a command that is left out of the log, and changes nothing. A repeat is still told what was done.
 func (b *Book) TurnAway(c *Command) (r Result) {
 	if b.deposed(c) {
 		return Result{Refusal: protocol.Deposed}
@@ -138,6 +138,14 @@ func (b *Book) TurnAway(c *Command) (r Result) {
 		}
 	case *protocol.Void:
 		_, r = b.slot(c, m.Slot)
+	case *protocol.Claim:
+		if !b.Holds(m.Escrow) {
+			return Result{Refusal: b.claim(c, m)}
+		}
+	case *protocol.HandBack:
+		if !b.Holds(m.Escrow) {
+			return Result{Refusal: b.handBack(c, m)}
+		}
 	case *protocol.Administer:
 		if m.Payer != m.Account || b.Holders(m.Payer) != nil {
 			_, r = b.slot(c, m.Slot)

@@ -18,9 +18,7 @@ func (b *Book) receive(c *Command, m *protocol.Receive) Result {
 	for i := range m.Records {
 		v := &m.Records[i]
 		if id, slot := b.slot(c, v.Slot); slot.Escrow != nil {
-			except.Filled = append(except.Filled, protocol.Escrow{
-				ID: id, Prepare: protocol.Prepare{Slot: v.Slot, Note: slot.Escrow.Note}, State: slot.Escrow.State, SettledAt: slot.Escrow.SettledAt,
-			})
+			except.Filled = append(except.Filled, filled(v.Slot, slot.Escrow))
 		} else if slot.Refusal == protocol.OK && !b.Floor().Passed(v.Deadline) { // Otherwise the archive may have its record.
 			b.fillFrom(b.store.Origin(c.Number, i), id, &protocol.Prepare{Slot: v.Slot, Note: v.Note}, protocol.Voided)
 		}
@@ -34,6 +32,11 @@ func (b *Book) receive(c *Command, m *protocol.Receive) Result {
 		return Result{}
 	}
 	return Result{Received: new(except)}
+}
+
+// filled is what a wallet is told of the escrow in a record's slot.
+func filled(s protocol.Slot, e *protocol.Escrow) protocol.Escrow {
+	return protocol.Escrow{ID: e.ID, Prepare: protocol.Prepare{Slot: s, Note: e.Note}, State: e.State, SettledAt: e.SettledAt}
 }
 
 func (b *Book) offered(c *Command, m *protocol.Offered) protocol.Refusal {

@@ -27,8 +27,8 @@ func (b *Book) escrowAbove(floor uint64, id protocol.EscrowID, withProof bool) *
 	if h := b.Holding(id); h != nil {
 		return &h.Escrow
 	}
-	r := b.store.Find(id)
-	if r == nil || r.Cursor <= floor {
+	r := b.store.FindAbove(id, floor)
+	if r == nil {
 		return nil
 	}
 	if withProof {

@@ -84,10 +84,19 @@ func (s *Records) withKey(key, low, high uint64, backward bool, visit func(uint6
 func (s *Records) Expect(id *protocol.EscrowID) { s.log.Expect(segment.Key(id[:])) }
 
 // Find returns the settled escrow with an ID, or nil. A slot that was reinstated has a later record, and that counts.
-func (s *Records) Find(id protocol.EscrowID) (found *Record) {
+func (s *Records) Find(id protocol.EscrowID) *Record { return s.FindAbove(id, 0) }
+
+// MayHave is false if FindAbove would read no block, and find nothing.
+func (s *Records) MayHave(id protocol.EscrowID, floor uint64) bool {
+	key := segment.Key(id[:])
+	return s.open.mayHave(key) || !s.withKey(key, max(s.from, floor)+1, s.through, true, func(uint64) bool { return false })
+}
+
+// FindAbove is Find among the records after a cursor.
+func (s *Records) FindAbove(id protocol.EscrowID, floor uint64) (found *Record) {
 	key := segment.Key(id[:])
 	search := func(b *block) bool {
-		for i := len(b.entries) - 1; i >= 0; i-- {
+		for i := len(b.entries) - 1; i >= 0 && b.entries[i].cursor > floor; i-- {
 			if e := &b.entries[i]; e.tag == tagOf(id) {
 				if other, ok := b.keyOfID(e); other == key || !ok {
 					if r := s.decode(b, i); r == nil || r.ID == id {
@@ -103,7 +112,7 @@ func (s *Records) Find(id protocol.EscrowID) (found *Record) {
 		return nil
 	}
 	if !s.open.mayHave(key) || search(&s.open.block) {
-		s.withKey(key, s.from+1, s.through, true, func(number uint64) bool {
+		s.withKey(key, max(s.from, floor)+1, s.through, true, func(number uint64) bool {
 			b := s.block(number)
 			return b != nil && search(b)
 		})

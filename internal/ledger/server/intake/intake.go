@@ -23,6 +23,8 @@ const (
 	// checkCost is what a command pays for each signature, before that is checked:
 	// the bytes that take as long to log and apply.
 	checkCost = 2 << 10
+	// lookedRoom bounds what was read for the commands on their way to the book. One caller may have half, which a replica still has in memory when it applies them.
+	lookedRoom = 32 << 20
 	// expiredPerRound keeps a round short when many escrows expire at once.
 	expiredPerRound = 4096
 )
@@ -39,9 +41,17 @@ const (
 
 var laneNames = [lanes]string{Claims: flow.Urgent, Releases: "release", Ordinary: "ordinary"}
 
+// Found is what a leader has read for a command, among the settled escrows.
+type Found struct {
+	Cost   int               // In bytes.
+	Repeat bool              // It can change nothing.
+	Filled []protocol.Escrow // For the records that were taken out of a Receive.
+}
+
 // A Command is one on its way to the book.
 type Command struct {
 	book.Command
+	Found     Found
 	Member    string // Whose turn and room it takes. Empty for the leader's own.
 	Connector bool
 	// Asker and Tag say whom to answer. Asker is nil if the command is bare: the leader's own, or verdicts that are verified already.
@@ -53,7 +63,7 @@ type Command struct {
 	Work    int           // Of bare verdicts: the Size of the escrows that they settle.
 	// NotBefore is the earliest time in the log at which a Prepare may fill its slot.
 	NotBefore protocol.Instant
-	// TurnedAway says that there is no space for it. It is left out of its entry, and answered when that is applied.
+	// TurnedAway says that it is a repeat, or that there is no space for it. It is left out of its entry, and answered when that is applied.
 	TurnedAway bool
 	// Refusal answers one that is returned as not to be logged.
 	Refusal protocol.Refusal
@@ -94,6 +104,8 @@ type Clock interface {
 type Queue struct {
 	// Undatable, if set, reports whether it is not yet known that a command is timely, or that it is late.
 	Undatable func(wire.Value) bool
+	// Looked has the Cost of what was Found, by member, from Admit until Done.
+	Looked flow.Room
 
 	book  *book.Book
 	clock Clock
@@ -112,7 +124,7 @@ type Queue struct {
 
 // New returns an empty one.
 func New(b *book.Book, clock Clock, chunk int) *Queue {
-	q := &Queue{book: b, clock: clock, chunk: chunk, whole: chunk}
+	q := &Queue{book: b, clock: clock, chunk: chunk, whole: chunk, Looked: flow.Room{Size: lookedRoom, Reserve: true}}
 	for i := range q.rooms {
 		q.rooms[i].Size = LaneRoom
 	}
@@ -126,11 +138,13 @@ func (q *Queue) SetChunk(bytes int) { q.chunk = bytes }
 // Admit takes a member's command, which must have passed book.Check. It holds its room until Done.
 func (q *Queue) Admit(m *Command) protocol.Refusal {
 	m.size, m.lane, m.holder = book.Size(m.Body), Ordinary, m.holderName()
-	switch m.Body.(type) {
+	switch body := m.Body.(type) {
 	case *protocol.Claim:
 		m.lane = Claims
-	case *protocol.HandBack, *protocol.Verdicts, *protocol.Receive:
+	case *protocol.HandBack, *protocol.Verdicts:
 		m.lane = Releases
+	case *protocol.Receive:
+		m.lane, m.size = Releases, max(m.size, book.LeastSize*len(body.Records)) // Each is as much work as a Void.
 	}
 	room := &q.rooms[m.lane]
 	m.reserved = q.redeem(m)
@@ -145,6 +159,7 @@ func (q *Queue) Admit(m *Command) protocol.Refusal {
 	if room.Take(m.holder, m.size); m.pressing() {
 		q.pressing++
 	}
+	q.Looked.Take(m.Member, m.Found.Cost)
 	m.arrival = q.clock.Moment()
 	q.arrived = append(q.arrived, m)
 	return protocol.OK
@@ -155,6 +170,7 @@ func (q *Queue) Done(m *Command) {
 	if m.Member == "" {
 		return
 	}
+	q.Looked.Free(m.Member, m.Found.Cost)
 	if q.rooms[m.lane].Free(m.holder, m.size); m.pressing() {
 		q.pressing--
 	}
