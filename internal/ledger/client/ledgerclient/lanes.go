@@ -19,6 +19,7 @@ const (
 	executions = iota
 	claims
 	handBacks
+	rows // A restored ledger refuses the commands as Busy until it opens, and that may wait for a wallet's row.
 	commands
 	reads
 	recalls     // Reads that may wait for the ledger's archive.
@@ -54,6 +55,8 @@ func classify(now protocol.Instant, body wire.Value) (lane, cost int) {
 			return reconciling, page
 		}
 		return reconciling, record
+	case *protocol.Lead, *protocol.Write:
+		return rows, small
 	case *protocol.Prepare:
 		return commands, small + len(m.Note) + m.Route.Size()
 	case *protocol.Receive:

@@ -83,3 +83,30 @@ func TestAPrepareThatARestoreOvertookBringsItsCharterAgain(t *testing.T) {
 		t.Errorf("it is answered %v", answers)
 	}
 }
+
+// The ledger waits for its connectors, they wait for its wallet, and that answers them once it has a term and has written a row.
+func TestCommandsThatAShutLedgerRefusesDoNotHoldUpAWalletsRows(t *testing.T) {
+	var out node.Outbox
+	c := New(&config.Ledger{Replicas: []string{"L/0"}}, &out)
+	c.Step(1, "L/0", &protocol.Leading{Term: 1})
+	for range 10_000 {
+		c.Do(1, &protocol.Void{}, nil)
+		c.Do(1, &protocol.Receive{}, nil)
+	}
+	answered := 0
+	c.Do(1, &protocol.Lead{}, func(*protocol.Reply) { answered++ })
+	c.Do(1, &protocol.Write{}, func(*protocol.Reply) { answered++ })
+	for now := protocol.Instant(1); now < protocol.Instant(1).Add(5*busyPause); now = now.Add(busyPause) {
+		c.Ready(now)
+		for _, e := range out.Take().Send {
+			if r, ok := e.Message.(*protocol.Request); ok && protocol.Fenced(r.Body) {
+				c.Step(now, "L/0", &protocol.Reply{Tag: r.Tag, Refusal: protocol.Busy})
+			} else if ok {
+				c.Step(now, "L/0", &protocol.Reply{Tag: r.Tag})
+			}
+		}
+	}
+	if answered != 2 {
+		t.Errorf("%d of the two have been answered", answered)
+	}
+}
