@@ -119,12 +119,11 @@ func (l *leader) apply(at raftlog.Position, data []byte) bool {
 func (l *leader) carryOut(c *intake.Command) book.Result {
 	asker, _ := c.Asker.(*caller)
 	defer l.callers.Applying(asker, 0)
+	if c.Found.Repeat {
+		return l.book.Repeat(&c.Command, c.Found.Answer)
+	}
 	if c.TurnedAway {
-		r := l.book.TurnAway(&c.Command)
-		if c.Found.Repeat && r.Refusal == protocol.DiskFull {
-			r.Refusal = protocol.Busy // Its escrow has since been forgotten or put back, so it must be judged again.
-		}
-		return r
+		return l.book.TurnAway(&c.Command)
 	}
 	l.callers.Applying(asker, c.KeptTag)
 	r := l.book.Apply(&c.Command)

@@ -104,6 +104,12 @@ func (l *leader) look(w *lookup) bool {
 		loaded, found := l.store.Loaded(), 0
 		found, w.Repeat = l.book.Rehearse(w.request.Body)
 		w.Cost = l.chargeLook(w, found, loaded)
+		if w.Repeat {
+			w.Answer = l.book.Foretell(&book.Command{Caller: w.caller.Key, Operator: w.caller.Operator, Body: w.request.Body})
+		}
+		if w.Answer != nil {
+			w.Cost = max(lookCost, book.Size(w.Answer.Escrow))
+		}
 		l.queueCommand(w.caller, w.request, w.Found)
 		return true
 	}

@@ -6,29 +6,39 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
-// askAll sends commands together. It returns their replies, and the most bytes of its history that each replica loaded in one round.
+// A metered replica notes the most bytes of its history that it has loaded in one round.
+type metered struct {
+	*Replica
+	loaded, most int
+}
+
+func (m *metered) Ready(now protocol.Instant) node.Effects {
+	effects := m.Replica.Ready(now)
+	m.loaded, m.most = m.store.Loaded(), max(m.most, m.store.Loaded()-m.loaded)
+	return effects
+}
+
+// askAll sends commands together. It returns their replies, and what each replica's meter shows.
 func (c *cluster) askAll(commands []wire.Value) (replies []*protocol.Reply, most map[*host]int) {
 	replies, most = make([]*protocol.Reply, len(commands)), map[*host]int{}
-	left, loaded := len(commands), map[*host]int{}
+	for _, h := range c.replicas {
+		h.core = &metered{Replica: h.replica, loaded: h.replica.store.Loaded()}
+	}
+	left := len(commands)
 	for i, m := range commands {
 		c.member("wallet").do(m, func(r *protocol.Reply) { replies[i], left = r, left-1 })
 	}
-	measure := func() bool {
-		for _, h := range c.replicas {
-			if before, ok := loaded[h]; ok {
-				most[h] = max(most[h], h.replica.store.Loaded()-before)
-			}
-			loaded[h] = h.replica.store.Loaded()
-		}
-		return false
+	c.await("the replies", time.Minute, func() bool { return left == 0 })
+	c.pass(time.Second)
+	for _, h := range c.replicas {
+		most[h], h.core = h.core.(*metered).most, h.replica
 	}
-	c.await("the replies", time.Minute, func() bool { return measure() || left == 0 })
-	c.until(time.Second, measure)
 	return replies, most
 }
 
@@ -38,7 +48,7 @@ func TestCommandsThatNameOldEscrowsKeepEveryRoundShort(t *testing.T) {
 	t.Parallel()
 	const history, flood, mostPerRound = 10_000, 1024, 32 << 20
 	c := newCluster(t, 3, 0)
-	c.options.CheckpointBytes, c.trace, c.replicas[2].wrap = 1<<20, nil, withoutLinks
+	c.options.CheckpointBytes, c.options.ChunkBytes, c.trace, c.replicas[2].wrap = 1<<20, 512<<10, nil, withoutLinks
 	c.up()
 	noteOf := func(n int) []byte { return bytes.Repeat([]byte{byte(n % 200), byte(n / 200)}, protocol.MaxNote/2) }
 	var voids []wire.Value

@@ -99,6 +99,34 @@ func (b *Book) Rehearse(command wire.Value) (found int, repeat bool) {
 	return found, false
 }
 
+// An Answer is a repeat's, as of a cursor.
+type Answer struct {
+	Result
+	cursor uint64
+}
+
+// Foretell returns the answer to a repeat, if that shows the escrow in its slot.
+func (b *Book) Foretell(c *Command) *Answer {
+	if _, slot, _ := b.subject(c.Body); slot != nil {
+		if r := b.TurnAway(c); r.Escrow != nil {
+			return &Answer{r, b.cursor}
+		}
+	}
+	return nil
+}
+
+// Repeat is TurnAway for a repeat. It reads nothing if an answer was foretold, unless a restore may since have put another escrow in the slot.
+func (b *Book) Repeat(c *Command, a *Answer) Result {
+	if a != nil && !b.deposed(c) && !b.Holds(a.Escrow.ID) && !b.store.MayHave(a.Escrow.ID, a.cursor) {
+		return a.Result
+	}
+	r := b.TurnAway(c)
+	if r.Refusal == protocol.DiskFull {
+		r.Refusal = protocol.Busy // Its escrow has since been forgotten or put back, so it must be judged again.
+	}
+	return r
+}
+
 // Recorded returns what a Receive would tell a caller of a record whose slot has settled. Otherwise the book must be given that record.
 func (b *Book) Recorded(caller protocol.PublicKey, record *protocol.Void) (_ protocol.Escrow, ok bool) {
 	if payer := b.Holders(record.Payer); payer == nil || payer.Owner != caller {

@@ -43,8 +43,9 @@ var laneNames = [lanes]string{Claims: flow.Urgent, Releases: "release", Ordinary
 
 // Found is what a leader has read for a command, among the settled escrows.
 type Found struct {
-	Cost   int               // In bytes.
+	Cost   int               // In bytes: what is to be read again when it is applied, and what is kept here.
 	Repeat bool              // It can change nothing.
+	Answer *book.Answer      // Nil unless it is a repeat.
 	Filled []protocol.Escrow // For the records that were taken out of a Receive.
 }
 
@@ -262,7 +263,7 @@ func (q *Queue) takeTurn(m *Command) {
 // A repeat is still told what is in its slot.
 func (q *Queue) tooFarOff(m *Command, logTime protocol.Instant) bool {
 	p, ok := m.Body.(*protocol.Prepare)
-	return ok && (m.Within != 0 && p.Terms.Deadline.Sub(logTime) > m.Within || logTime < m.NotBefore) && q.book.Escrow(p.On(q.book.Ledger()), false) == nil
+	return ok && !m.Found.Repeat && (m.Within != 0 && p.Terms.Deadline.Sub(logTime) > m.Within || logTime < m.NotBefore) && q.book.Escrow(p.On(q.book.Ledger()), false) == nil
 }
 
 // appraise finds whom a command is for, among those that its caller serves, and the work that it asks for beyond its bytes.
