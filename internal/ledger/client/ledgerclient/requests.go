@@ -295,6 +295,12 @@ func (c *Client) Queued(party ...string) (n int) {
 	return n
 }
 
+// QueuedWhileShut is Queued for a member, without the commands that a restored ledger takes only once it opens.
+// Whatever that opening waits for must not be bounded by those.
+func (c *Client) QueuedWhileShut(member string) int {
+	return c.Queued(member) - c.lanes[commands].waiting.Len(member)
+}
+
 // Delay is how long the ledger has had the oldest request that it has not answered.
 // Time in our own queue does not count, nor do requests that junk causes, or one party's flood would make the ledger slow for all.
 func (c *Client) Delay(now protocol.Instant) time.Duration {

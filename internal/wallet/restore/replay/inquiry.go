@@ -37,7 +37,7 @@ func (q *inquiry) begin() {
 	q.missing = len(q.hops) - 1
 	for i, id := range terms.Escrows(q.first.Slot, q.hops) {
 		ledger := q.desk.ledgers.Of(q.hops[i].Ledger)
-		if ledger.Queued(q.party.Member) >= maxWaiting {
+		if ledger.QueuedWhileShut(q.party.Member) >= maxWaiting {
 			q.reinstate(false)
 			return
 		}

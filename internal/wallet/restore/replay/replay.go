@@ -57,7 +57,7 @@ func (d *Desk) SetTime(now protocol.Instant) { d.now = now }
 // that it was made. So a connector that lies can charge nobody for a payment that has no receipt, and nobody twice.
 func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) {
 	if m.Refunded {
-		if d.ledgers.Of(d.home).Queued(connector) < maxWaiting {
+		if d.ledgers.Of(d.home).QueuedWhileShut(connector) < maxWaiting {
 			d.Refunded(ledgerclient.Party{Member: connector}, &m.Terms, m.Stub, func() { d.out.Send(connector, &protocol.Replayed{Tag: m.Tag}) })
 		}
 		return
@@ -121,7 +121,7 @@ func (d *Desk) recall(party ledgerclient.Party, m *protocol.Replay, done func(*p
 // otherwise be handed back, and the suspense account would pay for what the receiver has had.
 func (d *Desk) claim(now protocol.Instant, party ledgerclient.Party, first *protocol.Prepare, hops []protocol.Hop, signature protocol.Signature, mostQueued int) {
 	for i, id := range first.Terms.Escrows(first.Slot, hops) {
-		if ledger := d.ledgers.Of(hops[i].Ledger); i < len(hops)-1 && now < hops[i].Expiry && ledger.Queued(party.Member) < mostQueued {
+		if ledger := d.ledgers.Of(hops[i].Ledger); i < len(hops)-1 && now < hops[i].Expiry && ledger.QueuedWhileShut(party.Member) < mostQueued {
 			ledger.DoFor(now, party, &protocol.Claim{Escrow: id, Signature: signature, Payment: new(first.Terms.ID())}, nil)
 		}
 	}

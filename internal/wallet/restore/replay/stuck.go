@@ -45,7 +45,7 @@ func (s *search) probe(hop int) {
 	}
 	// These must not take the room of that connector's replays.
 	ledger, party := d.ledgers.Of(s.hops[hop].Ledger), ledgerclient.Party{Member: "stuck " + s.connector}
-	if ledger.Queued(party.Member) >= maxWaiting {
+	if ledger.QueuedWhileShut(party.Member) >= maxWaiting {
 		delete(d.stuck, s.answer.Escrow)
 		return
 	}
