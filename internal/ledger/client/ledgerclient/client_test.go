@@ -256,3 +256,19 @@ func TestOneStallIsForgivenAndASecondIsNot(t *testing.T) {
 		}
 	}
 }
+
+// A wallet is unready while its term goes unconfirmed.
+func TestAFloodOfReadsDoesNotHoldUpTheCheckOfATerm(t *testing.T) {
+	var out node.Outbox
+	c := New(&config.Ledger{Replicas: []string{"L/0"}}, &out)
+	c.Step(1, "L/0", &protocol.Leading{Term: 1})
+	for range 10_000 {
+		c.DoFor(1, Party{}, &protocol.Find{}, nil)
+	}
+	c.Ready(1)
+	out.Take()
+	c.Do(1, &protocol.GetTenure{}, nil)
+	if c.Ready(1); len(out.Take().Send) != 1 {
+		t.Error("it did not leave at once")
+	}
+}

@@ -19,7 +19,7 @@ const (
 	executions = iota
 	claims
 	handBacks
-	rows // A restored ledger refuses the commands as Busy until it opens, and that may wait for a wallet's row.
+	rows // A wallet serves nobody without these, and a restored ledger that refuses all commands as Busy may be waiting for one.
 	commands
 	reads
 	recalls     // Reads that may wait for the ledger's archive.
@@ -55,7 +55,7 @@ func classify(now protocol.Instant, body wire.Value) (lane, cost int) {
 			return reconciling, page
 		}
 		return reconciling, record
-	case *protocol.Lead, *protocol.Write:
+	case *protocol.Lead, *protocol.Write, *protocol.GetTenure:
 		return rows, small
 	case *protocol.Prepare:
 		return commands, small + len(m.Note) + m.Route.Size()
@@ -67,7 +67,7 @@ func classify(now protocol.Instant, body wire.Value) (lane, cost int) {
 		return laneByAge(now, cmp.Or(m.Deadline, m.Time)), record
 	case *protocol.Probe:
 		return laneByAge(now, m.Deadline), record
-	case *protocol.GetBalance, *protocol.GetTenure:
+	case *protocol.GetBalance:
 		return reads, record
 	case *protocol.History:
 		return recalls, page
