@@ -59,7 +59,7 @@ The roofline is one copy of each command on each replica, which was 2.68 KB of a
 
 The log bypasses the system's cache, so the first reading of an entry goes to the disk. A replica keeps its last 8 to 32 MB of entries for that reason, and an account's walk pauses after 8 MB.
 A sync that lengthens its file also writes the inode, so the disk gets 3.2 requests for it, and not 2.
-A command that repeats an old one finds its record in the same way, on every replica, so a flood of those costs four times what it did. Nothing charges for that.
+A command that repeats an old one finds its record in the same way, on every replica, so a flood of those costs four times what it did. Nothing charged for that, which was [7500](bugs/7500-a-wallets-repeats-rob-a-connector.md). Now only the leader reads it, in its caller's turn.
 
 **A notary's files of values** need no log of their own. Pebble's files are wrapped, so that none is written to until the values so far are synced. No crash can then leave a pointer to nothing, and a torn end needs no repair. Rows are dropped in order, so a file is needless once no row is left up to its last key. A payment with a far deadline therefore keeps a file, with its blocks, for as long as it keeps its page.
 

@@ -244,6 +244,7 @@ type Void struct {
 	Note []byte
 	// Deadline, unless zero, is that of the payment that the slot is for. A ledger forgets the slots that are
 	// no order's, so once its floor has passed this it answers TooOld, and does not take the slot for empty.
+	// A wallet gives one for an order only if it has confirmed that. A ledger then takes the Void though it is short of space.
 	Deadline Instant
 }
 
@@ -282,7 +283,7 @@ func (m *Bar) Code(c *wire.Coder) { c.Fields(&m.Terms) }
 // Receive is the one command in which a ledger's wallet leaves with it what a later process must know of some incoming payments.
 // Its reply has no body if all was done, and otherwise a Received.
 type Receive struct {
-	Records []Void
+	Records []Void // Each is a first attempt.
 	Offers  []Offered
 }
 

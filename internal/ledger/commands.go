@@ -60,7 +60,7 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request, found intake.Found
 
 func (l *leader) admit(c *caller, r *protocol.Request, found intake.Found) protocol.Refusal {
 	m := &intake.Command{
-		Command: book.Command{Caller: c.Key, Operator: c.Operator, Body: r.Body, Term: r.Term}, Found: found,
+		Command: book.Command{Caller: c.Key, Operator: c.Operator, Body: r.Body, Term: r.Term, Known: found.Known}, Found: found,
 		Member: c.Name, Connector: c.Connector, Asker: c, Tag: r.Tag, KeptTag: keptTag(r), Within: r.Within, NotBefore: l.notBefore(c, r.Body),
 	}
 	if c.Swamped() && !l.intake.Reserved(m) {

@@ -44,9 +44,9 @@ func (l *leader) takeCommand(c *caller, m *protocol.Request) {
 		l.callers.Refuse(c, m.Tag, refusal)
 		return
 	}
-	reads, own := l.book.MayRead(m.Body)
+	known, reads, own := l.book.MayRead(m.Body)
 	if !reads {
-		l.queueCommand(c, m, intake.Found{})
+		l.queueCommand(c, m, intake.Found{Known: known})
 		return
 	}
 	w, all := &lookup{caller: c, request: m, kind: "other", size: book.Size(m.Body)}, &l.lookups

@@ -13,6 +13,9 @@ import (
 // A Command is what the book carries out.
 type Command = flat.Command
 
+// Known are the IDs of its slots.
+type Known = flat.Known
+
 func (b *Book) deposed(c *Command) bool {
 	return c.Term != 0 && protocol.Fenced(c.Body) && c.Term != b.Rows.Term(c.Caller)
 }
@@ -259,7 +262,10 @@ func (b *Book) void(c *Command, m *protocol.Void) Result {
 }
 
 func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
-	id := m.On(b.ledger)
+	id := c.Known.ID
+	if id == (protocol.EscrowID{}) {
+		id = m.On(b.ledger)
+	}
 	b.expectSlot(&id)
 	b.expectFunds(m.Payer)
 	b.expectFunds(m.Payee)

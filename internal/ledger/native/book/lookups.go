@@ -52,14 +52,18 @@ func (b *Book) mayHaveSettled(id protocol.EscrowID) bool {
 	return !b.Holds(id) && b.store.MayHave(id, b.Floor().Cursor)
 }
 
-// MayRead reports whether a command may read settled escrows, and whether its own may be one. It asks only the index.
-func (b *Book) MayRead(command wire.Value) (some, own bool) {
+// MayRead reports whether a command may read any settled escrows, and whether its own may be one. It asks only the index.
+func (b *Book) MayRead(command wire.Value) (known Known, some, own bool) {
 	if m, ok := command.(*protocol.Receive); ok {
-		return slices.ContainsFunc(m.Records, func(v protocol.Void) bool { return b.mayHaveSettled(v.On(b.ledger)) }), false
+		known.Records = make([]protocol.EscrowID, len(m.Records))
+		for i := range m.Records {
+			known.Records[i] = m.Records[i].On(b.ledger)
+		}
+		return known, slices.ContainsFunc(known.Records, b.mayHaveSettled), false
 	}
 	id, slot, ok := b.subject(command)
 	own = ok && b.mayHaveSettled(id)
-	return own || slot != nil && slot.Attempt > 0 || originalOf(command) != protocol.EscrowID{}, own
+	return Known{ID: id}, own || slot != nil && slot.Attempt > 0 || originalOf(command) != protocol.EscrowID{}, own
 }
 
 // Rehearse reads the settled escrows that a command would, unless it is a Receive, and counts them.

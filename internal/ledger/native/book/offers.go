@@ -17,7 +17,14 @@ func (b *Book) receive(c *Command, m *protocol.Receive) Result {
 	var except protocol.Received
 	for i := range m.Records {
 		v := &m.Records[i]
-		if id, slot := b.slot(c, v.Slot); slot.Escrow != nil {
+		var id protocol.EscrowID
+		if c.Known.Records != nil {
+			id = c.Known.Records[i]
+		} else {
+			id = v.On(b.ledger)
+		}
+		b.expectSlot(&id)
+		if slot := b.checkSlot(c, &v.Slot, id, b.Holders(v.Payer)); slot.Escrow != nil {
 			except.Filled = append(except.Filled, filled(v.Slot, slot.Escrow))
 		} else if slot.Refusal == protocol.OK && !b.Floor().Passed(v.Deadline) { // Otherwise the archive may have its record.
 			b.fillFrom(b.store.Origin(c.Number, i), id, &protocol.Prepare{Slot: v.Slot, Note: v.Note}, protocol.Voided)

@@ -47,10 +47,17 @@ type Command struct {
 	Verified bool
 	Body     wire.Value
 	Term     uint64 // As in its Request.
+	Known    Known
 
 	// A Writer or a Reader fills in the rest.
 	Number uint32 // Its place in its entry, from 1.
 	Batch  *Batch // If its entry has it as one.
+}
+
+// Known are the IDs of a command's slots, which a leader need not work out twice. They are not logged, and either may be zero.
+type Known struct {
+	ID      protocol.EscrowID
+	Records []protocol.EscrowID // Of a Receive.
 }
 
 // LeastTail is the shortest ending that is worth sharing.

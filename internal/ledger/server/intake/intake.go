@@ -43,6 +43,7 @@ var laneNames = [lanes]string{Claims: flow.Urgent, Releases: "release", Ordinary
 
 // Found is what a leader has read for a command, among the settled escrows.
 type Found struct {
+	Known  book.Known
 	Cost   int               // In bytes: what is to be read again when it is applied, and what is kept here.
 	Repeat bool              // It can change nothing.
 	Answer *book.Answer      // Nil unless it is a repeat.
