@@ -42,7 +42,7 @@ const (
 	Release Verb = "release" // Free what was set aside, and reserve nothing under this ID again. It cannot be refused.
 )
 
-// A Call may come any number of times, and in any order with others. A look-up has only Do and Account, and a screening has no ID or Ticket.
+// A Call may come any number of times, and in any order with others. A look-up of a customer has only Do and Account, and a screening has no ID or Ticket.
 type Call struct {
 	Do       Verb   `json:"do"`
 	Account  string `json:"account"`      // Without its ledger.
@@ -66,6 +66,7 @@ type Call struct {
 
 	// Cursor is a commit's place in the ledger's history, if the wallet knows it. A payment that a restore loses and gets back
 	// is committed again with a greater one. So a core that keeps each ID's greatest can list those that are lost for good.
+	// In a look-up of Pool, it says that the core has been told of every payment that ended up to there.
 	Cursor uint64 `json:"cursor,omitempty"`
 }
 
@@ -127,6 +128,8 @@ type Answer struct {
 	Reserved  int64  `json:"reserved,omitempty"`
 	Name      string `json:"name,omitempty"`   // For a look-up: its holder's, against which senders' are checked.
 	Mirror    int64  `json:"mirror,omitempty"` // For a look-up of Pool: all that has been committed as incoming, less all as outgoing.
+	// Unchecked, for a look-up, says that the core has no list of accounts, and so takes any name for one.
+	Unchecked bool `json:"unchecked,omitempty"`
 
 	// Reason, beside the refusal of an outgoing payment or of cash, is shown to the customer. It is up to 64 letters, digits, - and _.
 	Reason string `json:"reason,omitempty"`

@@ -60,9 +60,10 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request, found intake.Found
 
 func (l *leader) admit(c *caller, r *protocol.Request, found intake.Found) protocol.Refusal {
 	m := &intake.Command{
-		Command: book.Command{Caller: c.Key, Operator: c.Operator, Body: r.Body, Term: r.Term, Known: found.Known}, Found: found,
+		Command: book.Command{Caller: c.Key, Operator: c.Operator, Body: r.Body, Term: r.Term}, Found: found,
 		Member: c.Name, Connector: c.Connector, Asker: c, Tag: r.Tag, KeptTag: keptTag(r), Within: r.Within, NotBefore: l.notBefore(c, r.Body),
 	}
+	m.Known = &m.Found.Known
 	if c.Swamped() && !l.intake.Reserved(m) {
 		return protocol.Busy
 	}

@@ -49,7 +49,7 @@ func (l *leader) takeCommand(c *caller, m *protocol.Request) {
 		l.queueCommand(c, m, intake.Found{Known: known})
 		return
 	}
-	w, all := &lookup{caller: c, request: m, kind: "other", size: book.Size(m.Body)}, &l.lookups
+	w, all := &lookup{Found: intake.Found{Known: known}, caller: c, request: m, kind: "other", size: book.Size(m.Body)}, &l.lookups
 	if _, claim := m.Body.(*protocol.Claim); claim {
 		w.kind = flow.Urgent
 	} else if own {
@@ -123,6 +123,7 @@ func (l *leader) look(w *lookup) bool {
 			w.Filled, w.Cost = append(w.Filled, e), w.Cost+lookCost
 			l.chargeLook(w, 1, loaded)
 		} else {
+			w.Known.Records[len(w.fresh)] = w.Known.Records[w.next] // They must stay in step.
 			w.fresh = append(w.fresh, *record)
 			l.chargeLook(w, 0, loaded)
 		}

@@ -85,10 +85,11 @@ func TestCommandsThatNameOldEscrowsKeepEveryRoundShort(t *testing.T) {
 
 	var receives []wire.Value
 	for some := range slices.Chunk(old, protocol.MaxReceived/2) {
-		m := &protocol.Receive{Records: []protocol.Void{{Slot: slot("2", some[0])}}}
+		m := new(protocol.Receive)
 		for _, n := range some {
 			m.Records = append(m.Records, protocol.Void{Slot: slot("1", n)})
 		}
+		m.Records = slices.Insert(m.Records, 7, protocol.Void{Slot: slot("2", len(receives))})
 		receives = append(receives, m)
 	}
 	cursor := c.leader().replica.book.Cursor()
@@ -100,7 +101,7 @@ func TestCommandsThatNameOldEscrowsKeepEveryRoundShort(t *testing.T) {
 		t.Errorf("the wallet is told of %d records, or of the wrong ones", len(told))
 	}
 	for _, h := range c.replicas {
-		if made := h.replica.book.Cursor() - cursor; made != uint64(len(receives)) {
+		if made := h.replica.book.Cursor() - cursor; made != uint64(len(receives)) || h.replica.book.Escrow(slot("2", 0).On("L"), false) == nil {
 			t.Errorf("%s has made %d of the new records among them", h.name, made)
 		}
 	}

@@ -1,7 +1,6 @@
 package clearing
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 
@@ -18,15 +17,17 @@ func NeedsOf(calls []banking.Call) (n Needs) {
 			continue
 		}
 		n.Ends, n.Payments = append(n.Ends, c.ID), append(n.Payments, nameOf(c))
-		if id := originalOf(c); id != "" && c.Incoming {
-			n.Aliases = append(n.Aliases, paid(id))
+		if c.Returns != "" && c.Incoming {
+			n.Aliases = append(n.Aliases, paid(c.Returns))
+		}
+		if uetr := returnedUETR(c); uetr != "" { // What it sends back may be a return, which has no other alias.
+			n.Aliases = append(n.Aliases, returnsOf(uetr))
 		}
 	}
 	return n
 }
 
-func txIDOf(c *banking.Call) string     { return fmt.Sprintf("%.32s", c.Payment) }
-func originalOf(c *banking.Call) string { return cmp.Or(c.Returns, returned(c.Memo)) }
+func txIDOf(c *banking.Call) string { return fmt.Sprintf("%.32s", c.Payment) }
 
 func nameOf(c *banking.Call) string {
 	if c.Incoming {
@@ -42,9 +43,10 @@ func (r *Round) Do(c *banking.Call) banking.Answer {
 	was := r.Ends[c.ID]
 	switch {
 	case c.Do == banking.LookUp && c.Account == banking.Pool:
+		r.advance(c.Cursor) // So the next term needs no old history, however long the pool has been idle.
 		return banking.Answer{Mirror: r.Book.Mirror}
 	case c.Do == banking.LookUp: // Only the hub knows, and it is asked once, about the payment.
-		return banking.Answer{}
+		return banking.Answer{Unchecked: true}
 	case c.Do == banking.Screen && r.Settings.Customer(c.Account): // The hub screens as it orders or accepts.
 		return banking.Answer{State: banking.Approved}
 	case c.Do == banking.Screen:
@@ -56,14 +58,19 @@ func (r *Round) Do(c *banking.Call) banking.Answer {
 			r.commit(c)
 		}
 		r.Ends[c.ID] = End{ID: c.ID, State: banking.Committed, Cursor: max(was.Cursor, c.Cursor)}
-		if r.Current {
-			r.Book.Cursor = max(r.Book.Cursor, c.Cursor)
-		}
+		r.advance(c.Cursor)
 	case was.State == "" || was.State == banking.Reserved:
 		r.release(c)
 		r.Ends[c.ID] = End{ID: c.ID, State: banking.Released}
 	}
 	return banking.Answer{State: r.Ends[c.ID].State}
+}
+
+// advance takes the wallet's word that it has told us of all before a cursor. Rows from a backup may have lost some of that.
+func (r *Round) advance(cursor uint64) {
+	if r.Current {
+		r.Book.Cursor = max(r.Book.Cursor, cursor)
+	}
 }
 
 func (r *Round) reserve(c *banking.Call, was End) banking.Answer {
@@ -75,6 +82,8 @@ func (r *Round) reserve(c *banking.Call, was End) banking.Answer {
 		return banking.Answer{Refusal: banking.KeyReused}
 	case c.Ticket == "question" && c.Amount == banking.Unpayable:
 		return declined
+	case p == nil && returnedUETR(c) != "" && r.originalOf(c) == nil: // The original's commit is on its way, or the rows are a backup's.
+		return banking.Answer{State: banking.Pending}
 	case c.Incoming && p == nil:
 		if p = r.offer(c); p == nil {
 			return declined
@@ -106,7 +115,7 @@ func seenIn(c *banking.Call) Payment {
 	if id := c.Payment; c.Incoming && len(id) >= 32 {
 		p.TxID, p.MessageID, p.UETR = txIDOf(c), txIDOf(c), id[:8]+"-"+id[8:12]+"-4"+id[13:16]+"-8"+id[17:20]+"-"+id[20:32]
 	} else if refs, ours := refsIn(c.Key); ours {
-		p.Refs, p.Returns = refs, originalOf(c)
+		p.Refs = refs
 	}
 	return p
 }
@@ -139,6 +148,8 @@ func (r *Round) release(c *banking.Call) {
 	unpaid := refuse("withdrawn", "the payment was not made")
 	switch p := r.Payments[nameOf(c)]; {
 	case p == nil && !c.Incoming && nameOf(c) == c.Key && strings.HasPrefix(c.ID, "out-"): // Rows from a backup lack it.
+		r.tell(r.add(seenIn(c)), unpaid)
+	case p == nil && c.Incoming && !r.Current: // They may lack an offer too.
 		r.tell(r.add(seenIn(c)), unpaid)
 	case p == nil || p.Final() || p.Account != c.Account:
 	case p.Incoming:

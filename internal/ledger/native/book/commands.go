@@ -262,8 +262,10 @@ func (b *Book) void(c *Command, m *protocol.Void) Result {
 }
 
 func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
-	id := c.Known.ID
-	if id == (protocol.EscrowID{}) {
+	var id protocol.EscrowID
+	if c.Known != nil {
+		id = c.Known.ID
+	} else {
 		id = m.On(b.ledger)
 	}
 	b.expectSlot(&id)

@@ -18,7 +18,7 @@ func (b *Book) receive(c *Command, m *protocol.Receive) Result {
 	for i := range m.Records {
 		v := &m.Records[i]
 		var id protocol.EscrowID
-		if c.Known.Records != nil {
+		if c.Known != nil {
 			id = c.Known.Records[i]
 		} else {
 			id = v.On(b.ledger)
