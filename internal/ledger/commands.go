@@ -17,7 +17,7 @@ func (l *leader) receives(c *caller, terms *protocol.Terms) bool {
 }
 
 // queueCommand is given one that has passed book.Check.
-func (l *leader) queueCommand(c *caller, m *protocol.Request, found intake.Found) {
+func (l *leader) queueCommand(c *caller, m *protocol.Request, known book.Known, found *intake.Found) {
 	refusal := protocol.OK
 	if bar, ok := m.Body.(*protocol.Bar); ok && !l.receives(c, &bar.Terms) {
 		refusal = protocol.NotAuthorized // A bar costs its maker nothing, so a stranger could use them all up.
@@ -51,19 +51,19 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request, found intake.Found
 		l.noteCrowded(c, m.Body, refusal)
 	}
 	if refusal == protocol.OK {
-		refusal = l.admit(c, m, found)
+		refusal = l.admit(c, m, known, found)
 	}
 	if refusal != protocol.OK {
 		l.callers.Refuse(c, m.Tag, refusal)
 	}
 }
 
-func (l *leader) admit(c *caller, r *protocol.Request, found intake.Found) protocol.Refusal {
+func (l *leader) admit(c *caller, r *protocol.Request, known book.Known, found *intake.Found) protocol.Refusal {
 	m := &intake.Command{
-		Command: book.Command{Caller: c.Key, Operator: c.Operator, Body: r.Body, Term: r.Term}, Found: found,
+		Command: book.Command{Caller: c.Key, Operator: c.Operator, Body: r.Body, Term: r.Term}, Slots: known, Found: found,
 		Member: c.Name, Connector: c.Connector, Asker: c, Tag: r.Tag, KeptTag: keptTag(r), Within: r.Within, NotBefore: l.notBefore(c, r.Body),
 	}
-	m.Known = &m.Found.Known
+	m.Known = &m.Slots
 	if c.Swamped() && !l.intake.Reserved(m) {
 		return protocol.Busy
 	}

@@ -79,7 +79,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	e.Wallet, e.Mark = l.walletToName(), l.nextMark()
 	for i, c := range commands {
 		book.Expect(&commands[min(i+2, len(commands)-1)].Command, &commands[min(i+4, len(commands)-1)].Command)
-		c.TurnedAway = c.Found.Repeat || !l.hasSpaceFor(c, l.levelFor(c, level))
+		c.TurnedAway = c.Repeat() || !l.hasSpaceFor(c, l.levelFor(c, level))
 		if !c.TurnedAway {
 			l.writer.Add(&c.Command)
 		}
@@ -119,7 +119,7 @@ func (l *leader) apply(at raftlog.Position, data []byte) bool {
 func (l *leader) carryOut(c *intake.Command) book.Result {
 	asker, _ := c.Asker.(*caller)
 	defer l.callers.Applying(asker, 0)
-	if c.Found.Repeat {
+	if c.Repeat() {
 		return l.book.Repeat(&c.Command, c.Found.Answer)
 	}
 	if c.TurnedAway {
@@ -127,7 +127,7 @@ func (l *leader) carryOut(c *intake.Command) book.Result {
 	}
 	l.callers.Applying(asker, c.KeptTag)
 	r := l.book.Apply(&c.Command)
-	if len(c.Found.Filled) > 0 && r.Refusal == protocol.OK {
+	if c.Found != nil && len(c.Found.Filled) > 0 && r.Refusal == protocol.OK {
 		r.Received = cmp.Or(r.Received, new(protocol.Received))
 		r.Received.Filled = append(c.Found.Filled, r.Received.Filled...)
 	}

@@ -29,6 +29,7 @@ type lookups struct {
 
 type lookup struct {
 	intake.Found
+	known   book.Known
 	caller  *caller
 	request *protocol.Request
 	kind    string
@@ -46,10 +47,10 @@ func (l *leader) takeCommand(c *caller, m *protocol.Request) {
 	}
 	known, reads, own := l.book.MayRead(m.Body)
 	if !reads {
-		l.queueCommand(c, m, intake.Found{Known: known})
+		l.queueCommand(c, m, known, nil)
 		return
 	}
-	w, all := &lookup{Found: intake.Found{Known: known}, caller: c, request: m, kind: "other", size: book.Size(m.Body)}, &l.lookups
+	w, all := &lookup{known: known, caller: c, request: m, kind: "other", size: book.Size(m.Body)}, &l.lookups
 	if _, claim := m.Body.(*protocol.Claim); claim {
 		w.kind = flow.Urgent
 	} else if own {
@@ -110,7 +111,7 @@ func (l *leader) look(w *lookup) bool {
 		if w.Answer != nil {
 			w.Cost = max(lookCost, book.Size(w.Answer.Escrow))
 		}
-		l.queueCommand(w.caller, w.request, w.Found)
+		l.queueCommand(w.caller, w.request, w.known, &w.Found)
 		return true
 	}
 	for ; w.next < len(m.Records); w.next++ {
@@ -123,14 +124,14 @@ func (l *leader) look(w *lookup) bool {
 			w.Filled, w.Cost = append(w.Filled, e), w.Cost+lookCost
 			l.chargeLook(w, 1, loaded)
 		} else {
-			w.Known.Records[len(w.fresh)] = w.Known.Records[w.next] // They must stay in step.
+			w.known.Records[len(w.fresh)] = w.known.Records[w.next] // They must stay in step.
 			w.fresh = append(w.fresh, *record)
 			l.chargeLook(w, 0, loaded)
 		}
 	}
 	rest := *w.request
 	rest.Body = &protocol.Receive{Records: w.fresh, Offers: m.Offers}
-	l.queueCommand(w.caller, &rest, w.Found)
+	l.queueCommand(w.caller, &rest, w.known, &w.Found)
 	return true
 }
 

@@ -27,7 +27,8 @@ A record that is a later attempt is refused as malformed, since no wallet sends 
 
 **A wrong guess.** We first read each repeat again for its answer, and counted that among the 16 MB. The answer is now kept, unless a restore may have put another escrow in the slot.
 
-**Cost.** The leader asks the index once more for each slot. `lab/cost` counts no more digests or allocations for an atomic payment. BENCH
+**Cost.** The leader asks the index once more for each slot. `lab/cost` counts no more digests for an atomic payment, 35.5 against 35.0 for a universal one, and under 1% more bytes allocated.
+In two pairs of short runs of `small` by turns, on a busy machine, the ledgers took 386 and 432 µs of CPU for a payment, against 398 and 419. That is within their noise.
 
 **Not covered.** A leader still looks for a payment's record when it shows its wallet a new escrow, and that is not charged. It reads something only if the wallet has recorded those terms before, and each look takes a new escrow. We did not try that.
 

@@ -43,7 +43,6 @@ var laneNames = [lanes]string{Claims: flow.Urgent, Releases: "release", Ordinary
 
 // Found is what a leader has read for a command, among the settled escrows.
 type Found struct {
-	Known  book.Known
 	Cost   int               // In bytes: what is to be read again when it is applied, and what is kept here.
 	Repeat bool              // It can change nothing.
 	Answer *book.Answer      // Nil unless it is a repeat.
@@ -53,8 +52,9 @@ type Found struct {
 // A Command is one on its way to the book.
 type Command struct {
 	book.Command
-	Found     Found
-	Member    string // Whose turn and room it takes. Empty for the leader's own.
+	Slots     book.Known // What the book.Command points to.
+	Found     *Found     // Nil if it needed no reading, as most do not.
+	Member    string     // Whose turn and room it takes. Empty for the leader's own.
 	Connector bool
 	// Asker and Tag say whom to answer. Asker is nil if the command is bare: the leader's own, or verdicts that are verified already.
 	Asker   any
@@ -79,6 +79,16 @@ type Command struct {
 	// A reserved claim waits both for its caller's turn and by its escrow's expiry, and is taken by whichever comes first.
 	reserved, taken bool
 	expiry          protocol.Instant
+}
+
+// Repeat reports whether it is known to change nothing.
+func (m *Command) Repeat() bool { return m.Found != nil && m.Found.Repeat }
+
+func (m *Command) looked() int {
+	if m.Found == nil {
+		return 0
+	}
+	return m.Found.Cost
 }
 
 func (m *Command) bare() bool { return m.Asker == nil }
@@ -161,7 +171,7 @@ func (q *Queue) Admit(m *Command) protocol.Refusal {
 	if room.Take(m.holder, m.size); m.pressing() {
 		q.pressing++
 	}
-	q.Looked.Take(m.Member, m.Found.Cost)
+	q.Looked.Take(m.Member, m.looked())
 	m.arrival = q.clock.Moment()
 	q.arrived = append(q.arrived, m)
 	return protocol.OK
@@ -172,7 +182,7 @@ func (q *Queue) Done(m *Command) {
 	if m.Member == "" {
 		return
 	}
-	q.Looked.Free(m.Member, m.Found.Cost)
+	q.Looked.Free(m.Member, m.looked())
 	if q.rooms[m.lane].Free(m.holder, m.size); m.pressing() {
 		q.pressing--
 	}
@@ -264,7 +274,7 @@ func (q *Queue) takeTurn(m *Command) {
 // A repeat is still told what is in its slot.
 func (q *Queue) tooFarOff(m *Command, logTime protocol.Instant) bool {
 	p, ok := m.Body.(*protocol.Prepare)
-	return ok && !m.Found.Repeat && (m.Within != 0 && p.Terms.Deadline.Sub(logTime) > m.Within || logTime < m.NotBefore) && q.book.Escrow(p.On(q.book.Ledger()), false) == nil
+	return ok && !m.Repeat() && (m.Within != 0 && p.Terms.Deadline.Sub(logTime) > m.Within || logTime < m.NotBefore) && q.book.Escrow(p.On(q.book.Ledger()), false) == nil
 }
 
 // appraise finds whom a command is for, among those that its caller serves, and the work that it asks for beyond its bytes.
