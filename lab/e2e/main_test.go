@@ -107,9 +107,9 @@ func (t terminal) run(line string, phrases ...string) string {
 	return t.expect(0, line, phrases...)
 }
 
-var logLine = regexp.MustCompile(`(?m)^\d{4}/\d\d/\d\d .*\n`)
+var logLine = regexp.MustCompile(`(?m)^\d{4}/\d\d/\d\d \S+ INFO .*\n`)
 
-// tryRead decodes a command's standard output. It may print nothing else but log lines, as when a slow link changes its route.
+// tryRead decodes a command's standard output. It may print nothing else but log lines of the level INFO, as when a slow link changes its route.
 func (t terminal) tryRead(line string, v any) (status int) {
 	t.Helper()
 	var logged bytes.Buffer
