@@ -543,6 +543,8 @@ test('a read-only token opens a console that finds and explains, and can spend n
   delete process.env.RELAY_TOKEN
   for (const tab of ['ledgers', 'connectors', 'committees', 'accounts', 'payments']) await go(tab, desk)
   await desk.getByLabel('ID', {exact: true}).fill(id)
+  await desk.evaluate(async () => (await import('./store.js')).store.redraw()) // As it does each second.
+  assert.equal(await desk.getByLabel('ID', {exact: true}).inputValue(), id)
   await desk.getByRole('button', {name: 'Look it up'}).click()
   await go('to japan:2', desk)
   for (const text of ['4,321 JPY', 'from the order to the first lock']) await see(text, desk)

@@ -19,9 +19,12 @@ export function h(name, ...children) {
 
 const present = value => value !== undefined && value !== null && value !== false
 
+// A form's id property is its field of that name, if it has one.
+const idOf = node => node.getAttribute?.('id')
+
 // patch makes old look like fresh. Focus, selection and typed text outlast each redraw, unless the page is of something else.
 export function patch(old, fresh) {
-  if (old.nodeName !== fresh.nodeName || old.id !== fresh.id || old.dataset?.of !== fresh.dataset?.of) return old.replaceWith(fresh)
+  if (old.nodeName !== fresh.nodeName || idOf(old) !== idOf(fresh) || old.dataset?.of !== fresh.dataset?.of) return old.replaceWith(fresh)
   if (old.nodeType === Node.TEXT_NODE) return old.data === fresh.data || (old.data = fresh.data)
   for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name)
   for (const {name, value} of fresh.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value)
