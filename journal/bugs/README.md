@@ -737,7 +737,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2311](2311-trades-after-pair-removed.md) | B | A connector's desk calls paid trades `lost` and `kept` | an independent trial | fixed | `TestATradeOnAForgottenLedgerIsNeitherLostNorKept` |
 | [2312](2312-reload-drops-fed-prices.md) | B | A reload for one pair withdraws every fed pair, and a firm quote is dishonoured | an independent trial | fixed | `TestAReloadWithdrawsOnlyTheFedPricesThatItWouldRefuse` |
 | [2313](2313-backup-keeps-bad-closing.md) | B | A notary's backup says "up to date" while a closing in it is damaged or missing | an independent trial | fixed | `TestABackupMendsWhatItsDiskHasLostOrDamaged` |
-| [2314](2314-lost-disk-after-wind-up.md) | D | After a winding up, a notary with a new disk waits for its operator, and the others may not stop while a ledger may hold an escrow | an independent trial | limit | `TestAStoreThatIsLostAfterAWindingUpMattersOnlyUntilEveryLedgerHasDone` |
+| [2314](2314-lost-disk-after-wind-up.md) | D | After a winding up, a notary with a new disk waits for its operator, and the others may not stop while a ledger may hold an escrow | an independent trial | **open** | `TestANotaryThatLosesItsDiskAfterAWindingUpIsReadyUnattended` |
 | [2315](2315-volume-not-fetched.md) | E | A damaged volume that is taken out, as the guide says, is not fetched again | an independent trial | fixed | `TestAVolumeThatIsTakenOutIsFetchedOnceAReadNeedsIt` |
 | [2316](2316-snapshot-after-read-error.md) | A | A new replica gets a ledger's balances without its history, so a confirmed payment vanishes and its key pays again | an independent trial | fixed | `TestASnapshotIsWholeOrNeverEndsWhicheverReadFails` |
 | [2317](2317-pays-on-while-claims-hang.md) | A | A connector goes on paying out while its claims hang, and loses up to 86% of an account that is capped at 50% | an independent trial | fixed | `TestAPayoutCountsAgainstTheCapUntilItsClaimIsPaid` |
@@ -802,13 +802,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2403](2403-paid-on-a-bare-signature.md) | A | A sender is charged and told `paid` while a universal payment's last hop is refunded | a review | fixed | `TestASignedChargesNoSenderWhoseLastHopIsRefunded` |
 | [2404](2404-a-waiver-lets-a-key-pay-again.md) | A | After a waiver a repeated key pays again, and a final answer can turn into `paid` | a review | fixed | `TestAfterAWaiverOnlyKeysThatAreProvablyNewCanPay` |
 | [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
-| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow | a review | limit | `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap` |
+| [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow | a review | **open** | `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing` |
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
-| [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | limit | `TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce` |
+| [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestAPaymentWhoseOriginIsDownThroughTheOutageIsBorneByItsSender` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | fixed | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
-| [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | limit | `TestEveryPostingThatARestoreLosesIsListedAndMadeOnce` |
+| [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** | `TestAPaymentThatTheCoreHasPostedIsChargedAfterARestore` |
 | [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | fixed | `TestAPayoutOnAForgottenLedgerIsFound` |
-| [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back serves on while all its witnesses are down, and a repeated order can then pay twice | a review | limit | `TestARepeatThatPaysWhileEveryWitnessIsDownIsListedOnceOneReturns` |
+| [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back serves on while all its witnesses are down, and a repeated order can then pay twice | a review | **open** | `TestAKeyPaysOnceThoughItsLedgerGoesBackWhileEveryWitnessIsDown` |
 | [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows that no member has decided stay locked if a wound-up committee has a silent member | a review | fixed | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
 | [2414](2414-replay-after-an-unfinished-copy.md) | A | A replica that replays its log after an unfinished copy may apply a repeat differently from its peers | a review | fixed | `TestAnUnfinishedCopyDoesNotHideTheFirstRecordOfASlotThatIsFilledAgain` |
 | [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | fixed | `TestAFrozenEscrowIsNotRefundedAndThenPaid` |
@@ -818,7 +818,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2419](2419-a-cipher-of-our-own.md) | C | Letters use a cipher of our own and short pseudonyms, which have had no independent review | a review | fixed | `TestASealedTextOpensOnlyAsItWasSealed` |
 | [2420](2420-fresh-misses-its-mark.md) | E | Under a siege of new accounts, fewer than 99% of honest payments are paid | a review | fixed | `TestHonestPaymentsOutlastASiegeOfNewAccounts` |
 | [2421](2421-targets-of-speed-and-scale.md) | E | Targets of speed, scale and storage are missed | a review | **open** | `TestPaymentsRoundTheWorldMeetTheirMarks` |
-| [2422](2422-a-sound-majority-waits.md) | A | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | limit | `TestASoundMajorityThatMustWaitNamesTheCommandThatEndsIt` |
+| [2422](2422-a-sound-majority-waits.md) | A | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | **open** | `TestASoundMajorityServesUnattendedThoughOneOfItWasDemoted` |
 | [2423](2423-a-dead-ledger-keeps-others-shut.md) | D | One dead ledger keeps every restored ledger shut until a waiver | a review | **open** | `TestARestoredLedgerOpensThoughAnUnrelatedOneIsDown` |
 | [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | fixed | `TestReplicasShareOneCopyInAStoreAndServeItsHistory` |
 | [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | fixed | `TestAClosingIsBoundedThoughItsPaymentsShareADeadline` |
@@ -878,7 +878,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2594](2594-a-refunded-order-pays-after-a-restore.md) | A | An order that was told "refunded" is paid after a restore | an independent trial | fixed | `TestAnOrderWhoseEndARestoreHasLostIsNotTriedAgain` |
 | [2595](2595-unreadable-fees-charge-nothing.md) | B | Fees that cannot be read are taken for none | a review | fixed | `TestFeesThatCannotBeReadAreNotTakenForNone` |
 | [2596](2596-a-waiting-order-pays-the-next-holder.md) | A | An order with a receiver's name waits, and then pays the next holder of the receiver's account | a review | fixed | `TestAnOrderThatWaitedDoesNotPayItsReceiversNextHolder` |
-| [2597](2597-a-lost-reopening.md) | A | Holders' histories are not told apart where a restore has lost a reopening | a review | limit | `TestAClosingDuringTheHaltListsThePaymentsThatWerePutBack` |
+| [2597](2597-a-lost-reopening.md) | A | Holders' histories are not told apart where a restore has lost a reopening | a review | **open** | `TestAHolderKeepsItsHistoryThoughARestoreLosesTheReopening` |
 | [2598](2598-a-paused-wallet-pays-a-refused-order.md) | A | A wallet that was paused through a restore pays an order that its standby had refused | an independent trial | fixed | `TestAConfirmationRevivesNoOrderFromBeforeTheRestore` |
 | [2599](2599-waiting-orders-are-unlisted.md) | B | The list of payments under way lacks waiting orders just after a start or a restore | an independent trial | fixed | `TestTheOrdersUnderWayAreNotListedUntilTheKeptOnesAreTakenUp` |
 | [2620](2620-a-lost-return-is-made-again.md) | A | A return within one bank that a restore loses can be made again | a review | fixed | `TestALostReturnWithinOneBankIsNotMadeAgain` |
@@ -909,7 +909,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2681](2681-a-shut-ledger-blames-a-connector.md) | B | Orders to a shut ledger end at once as `stalled`, and an honest connector is avoided | an independent trial | fixed | `TestAnOrderToAShutLedgerWaitsAndBlamesNobody` |
 | [2682](2682-a-local-offer-lapses-after-a-restore.md) | E | A universal offer within one ledger is refunded after a restore, though it has time left | an independent trial | fixed | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestore` |
 | [2683](2683-a-receiver-claims-an-earlier-hop.md) | A | A receiver's wallet that declines a universal payment can still have its sender charged | a review | fixed | `TestAReceiverThatDeclinesCannotClaimAnEarlierHop` |
-| [2684](2684-a-spare-signature-is-lost-too.md) | A | A receiver that was told `paid` is not paid after a restore, if its sender's wallet misses the signature too | a review | limit | `TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce` |
+| [2684](2684-a-spare-signature-is-lost-too.md) | A | A receiver that was told `paid` is not paid after a restore, if its sender's wallet misses the signature too | a review | **open** | `TestAReceiverThatWasToldPaidKeepsThePaymentThoughBothWalletsLoseTheirDisks` |
 | [2685](2685-a-local-offer-lapses-after-a-restart-too.md) | E | A universal offer within one ledger is refunded after a restore, if its wallet has restarted or has a standby | a review | **open** | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart` |
 | [2686](2686-a-decline-with-its-ledger-down.md) | B | A declined payment ends with the wrong reason, if the word of that is lost and the receiver's ledger cannot show it | a review | fixed | `TestNoReasonIsMadeUpForADeclineThatNobodyCanShow` |
 | [2687](2687-senders-go-with-a-lost-key.md) | E | A wallet that loses its key file cannot show the senders and memos of earlier incoming payments, or return them | a review | fixed | `TestAWalletThatHasLostItsKeyStillKnowsItsSenders` |
@@ -925,7 +925,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2760](2760-a-replaced-key-is-no-theft.md) | A | What a thief of a wallet's key file wrote stays in force after `keygen --replace` | a review | fixed | `TestWhatAThiefPlantedIsInDoubtOnceALostKeyIsReplaced` |
 | [2761](2761-an-earlier-release-left-no-trace.md) | A | An order that an earlier release paid can pay again if a restore loses it | a review | fixed | `TestABanksLedgerThatLosesWhatAnEarlierReleasePaidWaitsForItsOperator` |
 | [2762](2762-a-thiefs-settings-stand.md) | B | Changes of holder that a thief of a wallet's key wrote, and its deletions, stand after the revocation | a review | fixed | `TestAChangeOfHolderThatAThiefWroteEndsWithTheRemedy` |
-| [2763](2763-an-unpaid-order-is-forgotten.md) | B | An order that ended unpaid in a restore's lost window, and left no hop on another ledger, can end otherwise when it is repeated | a review | limit | `TestARefusalThatARestoreLosesIsInItsNamedWindowAndItsRepeatsPayOnce` |
+| [2763](2763-an-unpaid-order-is-forgotten.md) | B | An order that ended unpaid in a restore's lost window, and left no hop on another ledger, can end otherwise when it is repeated | a review | **open** | `TestARefusalIsFinalThoughARestoreLosesIt` |
 | [2764](2764-an-outage-is-called-busy.md) | B | An order whose deadline passes in an outage is told that the wallet is `busy` | an independent trial | fixed | `TestAnOrderWhoseDeadlinePassesInAnOutageIsNotCalledBusy` |
 | [2765](2765-cash-is-announced-as-an-order.md) | B | A withdrawal's webhook can be taken for that of an order with the same key | an independent trial | fixed | `TestAWithdrawalIsNotAnnouncedAsAnOrderWithItsKey` |
 | [2766](2766-None.md) | A | A waived connector's provisional report ends the doubt about keys | a review | fixed | `TestAProvisionalReportLeavesAWaivedConnectorsKeysInDoubt` |
@@ -1032,8 +1032,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2960](2960-a-lost-pooled-closing-cannot-be-repeated.md) | B | A pooled account's lost closing cannot be repeated once the core has a new holder | a review | fixed | `TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder` |
 | [2961](2961-a-lost-already-posted-is-told-as-declined.md) | B | A lost `already_posted` is told as `declined` | a review | fixed | `TestALostWordOfTheReceiversBankIsNotTakenForADecline` |
 | [2980](2980-an-old-forgery-in-the-lost-window.md) | A | A thief's forgery that an earlier release credited is credited again, if a restore after the upgrade loses it | a review | fixed | `TestWhatAnEarlierReleaseCreditedUnderEitherIDIsNotCreditedAgain` |
-| [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | limit | `TestAPayoutIsListedAndPaidOnceIfEveryCopyOfItsPriceIsLost` |
-| [2991](2991-every-copy-of-a-signature-is-lost.md) | A | A universal payment that was told `paid` is in doubt after a restore, if every copy of its signature is destroyed | a review | limit | `TestAPaidPaymentWithinOneLedgerIsListedAfterARestoreAndPaidAtMostOnce` |
+| [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | **open** | `TestAConnectorPaysAgainThoughItsDiskAndBothItsLedgersLoseThePrice` |
+| [2991](2991-every-copy-of-a-signature-is-lost.md) | A | A universal payment that was told `paid` is in doubt after a restore, if every copy of its signature is destroyed | a review | **open** | `TestAPaidPaymentWithinOneLedgerOutlastsARestoreAndTheLossOfItsWalletsDisk` |
 | [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | fixed | `TestOfTwoProcessesOnlyTheOneThatTheDirectoryNamesServes` |
 | [3021](3021-a-silent-members-yes-is-pruned.md) | A | An atomic payment stays settled on some hops and locked on the others, if its committee loses its log and a member is silent | a review | fixed | `TestAVerdictThatReachedOneHopSettlesThemAll` |
 | [3030](3030-an-old-corrupt-folder-stands-for-a-lost-log.md) | A | A log that was set aside long ago stands for one that is lost | a review | fixed | `TestALogThatWasSetAsideLongAgoDoesNotStandForOneThatIsLost` |
@@ -1051,7 +1051,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3070](3070-a-standbys-list-ends-a-trace.md) | A | A lost payout is not made again after a takeover, if the standby had restarted without its price | an independent trial | fixed | `TestAPriceThatOnlyAStandbyHadEndsNoTrace` |
 | [3071](3071-no-route-though-atomic-mode-pays.md) | B | A universal order is told that no connectors join two ledgers, though atomic mode pays | an independent trial | fixed | `TestLedgersThatAnAtomicRouteJoinsAreNotSaidToHaveNone` |
 | [3072](3072-every-reload-sends-the-listing.md) | E | A connector sends its listing to every watching wallet at each reload, though nothing has changed | an independent trial | fixed | `TestAReloadThatChangesNothingSendsNoListing` |
-| [3073](3073-a-revocation-voids-the-traces.md) | A | A lost payout is not made again if its connector has revoked its key, lost its disk and raised the price | an independent trial | limit | `TestAPayoutIsListedAndPaidOnceIfAThiefMayHaveTracedItsPrice` |
+| [3073](3073-a-revocation-voids-the-traces.md) | A | A lost payout is not made again if its connector has revoked its key, lost its disk and raised the price | an independent trial | **open** | `TestAConnectorPaysAgainAtAPriceThatItTracedWhileAThiefHadItsKey` |
 | [3085](3085-an-old-notary-ends-its-successor.md) | D | A notary that started while it was cut off ends its successor | an independent trial | fixed | `TestANotaryThatNeverJoinedDoesNotEndItsSuccessor` |
 | [3086](3086-an-outdated-folder-counts-again.md) | A | A log that was set aside long ago stands for a later one that is given up | an independent trial | fixed | `TestAnOutdatedLogStaysSoWhenALaterOneIsGivenUp` |
 | [3105](3105-a-lost-closing-given-twice.md) | B | A pooled holder loses its own payments if `close --lost` is given twice | an independent trial | fixed | `TestALostClosingThatIsRepeatedTwiceCountsOneHolder` |
@@ -1101,12 +1101,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3429](3429-hops-are-printed-without-their-states.md) | E | `relay pay` and the demo print no hop's state if one ledger is slow | an independent trial | fixed | `TestOneSilentLedgerDoesNotHideTheOtherHops` |
 | [3430](3430-the-console-gives-no-reasons.md) | E | The console does not say why a payment waits or an amount is wrong, and hides a standby and most of its map | an independent trial | fixed | `internal/console/browser/run` |
 | [3431](3431-a-starved-start-loses-universal-payments.md) | A | A network that starts under load on a starved machine makes its connectors' claims late | an independent trial | fixed | `TestPaymentsThatNeverArriveKeepOthersOut` |
-| [3480](3480-no-hop-has-a-verdict.md) | A | An atomic payment stays locked if its committee has lost its log and cannot rule, and no hop has the verdict | a review | limit | `TestAVerdictThatNeedsASilentMembersPrunedYesWaitsForThatMember` |
+| [3480](3480-no-hop-has-a-verdict.md) | A | An atomic payment stays locked if its committee has lost its log and cannot rule, and no hop has the verdict | a review | **open** | `TestAPaymentGetsItsVerdictThoughASilentMembersYesIsPruned` |
 | [3500](3500-an-order-never-ends-after-a-waiver.md) | E | An order stays `pending` for good if it is refunded while a waiver has left its key in doubt | a review | fixed | `TestAnOrderThatIsDismissedWhileItsKeyIsInDoubtEndsOnceItsConnectorReports` |
 | [3501](3501-a-retry-follows-an-attempt-in-doubt.md) | A | A receiver is paid twice if an attempt is listed as `in_doubt` and the next one pays | an independent trial | fixed | `TestNoFurtherAttemptFollowsOneThatIsListedInDoubt` |
 | [3520](3520-a-history-hangs-while-a-ledger-is-shut.md) | D | A history or a statement gets no answer while a restored ledger is shut | CI | fixed | `TestAHistoryThatNeedsARestoredLedgerToOpenIsUnavailableUntilThen` |
 | [3540](3540-slow-clock-ends-the-lost-window-early.md) | A | A slow clock on the machine that restores a ledger ends its lost window too early | a review | fixed | `TestASlowClockAtARestoreDoesNotEndTheLostWindowEarly` |
-| [3560](3560-a-thiefs-deletions.md) | A | What a thief of a wallet's key deletes from its rows is gone | a review | limit | `TestAThiefsDeletionsAreListedAndPayNothingTwice` |
+| [3560](3560-a-thiefs-deletions.md) | A | What a thief of a wallet's key deletes from its rows is gone | a review | **open** | `TestAChoiceToBeAskedOutlastsAThiefsDeletions` |
 | [3561](3561-a-revocation-renumbers-a-holder.md) | B | A revocation takes a pooled holder's payments from it, if its closing was repeated | CI | fixed | `TestATheftLeavesAHolderItsPaymentsThoughItsClosingWasRepeated` |
 | [3580](3580-a-fed-price-is-quoted-after-its-end.md) | B | A quote gives a fed price after it has ended, if its connector has hung | an independent trial | fixed | `TestAFedPriceIsNotQuotedAfterItsEndThoughItsConnectorHasHung` |
 | [3640](3640-a-starved-machine-pays-little-in-both-modes.md) | E | With a quarter of its cores, a network that carries both modes pays under 15% of its top rate | a benchmark | **open** | `TestAStarvedMachineStillPaysInBothModesAtOnce` |
@@ -1198,11 +1198,26 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [5491](5491-a-refunded-order-is-charged-after-a-restore.md) | B | An order that was told `refunded` is charged after a restore | an independent trial (G49, K37) | **open** | `TestARefundedOrderIsNotChargedAfterARestore` |
 | [5500](5500-a-frozen-payer-makes-up-a-lost-hop.md) | C | After any restore, a frozen connector can empty its account | an independent trial (G50) | fixed | `TestAFrozenPayerMovesNothingOnItsOwnWordAfterARestore` |
 | [5510](5510-an-old-restore-leaves-a-mark-for-good.md) | D | After one restore from an earlier release's backup, a later pool or waiver stops all payments | an independent trial (G51) | fixed | `TestAnEarlierReleasesBackupThatIsReconciledSpoilsNoLaterWaiver` |
+| [6010](6010-a-restore-loses-what-only-its-ledger-had.md) | A | A restore loses the deposits, withdrawals, transfers and payments within one ledger that came after its backup | a review (K1) | **open** | `TestCashAndPaymentsWithinOneLedgerOutlastARestore` |
+| [6020](6020-a-restore-lifts-an-operators-freeze.md) | C | A restore lifts an operator's freeze, and the frozen connector pays out again at once | a review (K2) | **open** | `TestAConnectorThatWasFrozenPaysNothingOutAfterARestore` |
+| [6021](6021-confirming-all-revives-a-revoked-grant.md) | C | After a restore, `relay confirm --all` revives a grant that was revoked | a review (K2) | **open** | `TestAGrantThatWasRevokedStaysSoThoughAllIsConfirmedAfterARestore` |
+| [6040](6040-a-late-break-pays-the-next-holder.md) | A | After a waiver, a payment that a restore had lost is paid to the account's next holder | a review (K4) | **open** | `TestABreakDoesNotPayTheHolderThatCameAfterAWaiver` |
+| [6050](6050-unknown-keys-lets-a-key-pay-again.md) | A | After `relay ledger waive --unknown-keys`, a repeated order pays again | a review (K5) | **open** | `TestAKeyPaysOnceThoughTheOperatorWaivesUnknownKeys` |
+| [6051](6051-old-keys-lets-a-key-pay-again.md) | A | After `relay ledger waive --old-keys`, a repeat of a very old order pays again | a review (K5) | **open** | `TestAKeyPaysOnceThoughTheOperatorWaivesOldKeys` |
+| [6052](6052-a-wrong-vouch-loses-transfers.md) | A | A wrong `--vouch` loses confirmed transfers | a review (K5) | **open** | `TestAWrongVouchLosesNoConfirmedTransfer` |
+| [6053](6053-a-wrong-word-makes-two-ledgers.md) | A | A wrong `--old-machines-off`, or a clone of a running majority, makes two ledgers | a review (K5) | **open** | `TestAWrongWordThatTheOtherMachinesAreOffMakesNoSecondLedger` |
+| [6054](6054-upgrade-anyway-can-cost-a-connector.md) | A | An upgrade with `--upgrade-anyway` can cost a connector a universal payment | a review (K5) | **open** | `TestAnUpgradeOnTheOperatorsWordCostsNoConnectorAPayment` |
+| [6060](6060-refunded-turns-into-paid.md) | B | After a waiver or a dismissed doubt, an order that was told `refunded` can turn into `paid` | a review (K6) | **open** | `TestAnOrderThatWasDismissedAndToldRefundedIsNotThenPaid` |
+| [6070](6070-a-closing-that-is-repeated-twice.md) | B | If a lost closing is repeated twice, the account's true holder is refused its own payments | a review (K7) | **open** | `TestAHolderKeepsItsPaymentThoughALostClosingIsRepeatedTwice` |
+| [6130](6130-a-wiped-notary-misses-retired-committees.md) | E | A notary that has lost its folder may copy the closings of only some 500 retired committees until it starts again | a review (K13) | **open** | `TestAMemberThatLosesItsFolderHearsOfEveryRetiredCommitteeAtOneStart` |
+| [6140](6140-an-untraced-double-payment-in-ci.md) | A | CI once reported a double payment after a restore of two ledgers, and its record is lost | CI (K14) | **open** | `lab/check/setbacks.py --seed 4 --seconds 1 --rate 30 --only restore:B+C:2` |
 | [6230](6230-verify-passes-without-the-last-volumes.md) | B | `relay archive verify` passes an archive that lacks its last volumes | a review (K23) | fixed | `TestAnArchiveThatLacksItsLastVolumeDoesNotPass` |
 | [6330](6330-a-freeze-in-mid-call-holds-a-payouts-money.md) | E | A freeze in the middle of a payout holds its money in the treasury account | an independent trial (K33) | limit | `TestAFreezeInMidCallHoldsOnePayoutsMoneyUntilItIsLifted` |
+| [6380](6380-an-escrow-in-doubt-stays-locked.md) | E | After a restore, a universal escrow stays locked past its expiry until the operator acts | a review (K38) | **open** | `TestADeclinedUniversalEscrowThatARestoreHoldsAgainIsRefundedByItsExpiry` |
 | [7000](7000-torn-disks-on-a-starved-machine.md) | E | On a starved machine, six power cuts in a row become one outage that outlasts a deadline, and timely acceptances are refunded | a review | **open** | `TestTornDisksLoseNothingOnAStarvedMachine` |
 | [7050](7050-a-provider-aims-the-treasury.md) | C | A provider aims the treasury at the connector's own machine | a review | fixed | `TestAProviderCannotAimTheTreasuryAtItsOwnMachine` |
 | [7150](7150-a-payment-matches-a-thiefs-name.md) | C | After a theft, a payment that names its receiver is offered to an account with a name that the thief wrote | a review | fixed | `TestANamedPaymentWaitsWhileItsReceiversNameIsSuspended` |
+| [7160](7160-paid-past-an-expired-hop-turns-refunded.md) | B | A universal order that was told `paid` turns `refunded` after a restore, if a middle hop had expired | CI | **open** | `TestAPaidOrderWhoseMiddleHopExpiredIsNotRefundedAfterARestore` |
 | [7200](7200-a-list-waits-for-a-lost-wake.md) | D | An Open Payments list now and then times out at a quiet wallet | a review | fixed | `TestAReadOfTheShelfIsSentThoughItsRoundBringsTheAnswerToAWrite` |
 | [7201](7201-a-put-back-payment-is-not-found.md) | A | After a restore from a backup older than its Open Payments, a wallet denies payments that were put back | a review | fixed | `TestPaymentsThatWerePutBackAreCountedThoughTheBackupIsOlderThanTheCount` |
 | [7202](7202-a-failed-write-leaves-a-notary-hanging.md) | D | A notary whose disk fails a write may hang where it should stop | a review | fixed | `TestAFailedWriteStopsTheNodeThoughItsStoreNeverCloses` |
@@ -1210,6 +1225,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7301](7301-a-lease-restarts-the-look-that-it-holds-up.md) | E | A test's lease restarts the call that it is meant to hold up | an independent trial | fixed | `TestAReloadIsNotMisledByANodeThatStartsBetweenItsLooksAtTheLock` |
 | [7302](7302-a-log-line-breaks-a-tests-json.md) | E | A line of a command's log breaks a test that reads its JSON | an independent trial | fixed | `TestLedgersReconcileUnderLoad` |
 | [7303](7303-a-cheat-may-never-throw-one-of-its-kinds.md) | E | A test demands every kind of cheat, and dice may leave one out | an independent trial | fixed | `TestPromisesHoldWithACheatingCarrier` |
+| [7304](7304-the-console-wipes-an-id-as-it-is-typed.md) | E | The console wipes a payment's ID from its search field within a second | CI | fixed | `internal/console/browser/run` |
 | [7310](7310-a-slow-backup-destroys-the-latest.md) | A | A slow backup to a store destroys both of the backups that the store keeps, and exits 0 | an independent trial | fixed | `TestABackupThatOthersHaveOvertakenLeavesThemWhole` |
 | [7311](7311-a-backup-passes-with-a-hole-in-the-store.md) | A | A backup to a store passes though the store lacks some of its history | an independent trial | fixed | `TestABackupDoesNotCountWhileOnlyOtherReplicasHaveItsHistory` |
 | [7312](7312-a-backup-hides-a-failed-upload.md) | E | One missing file makes a backup send no volume, and pass | an independent trial | fixed | `TestABackupSendsTheSoundVolumesAndFailsForOneThatLacksItsSeal` |
@@ -1233,5 +1249,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7410](7410-a-shelved-bill-stays-in-doubt.md) | E | After a wallet's key is revoked, an old bill stays in doubt for good | an independent trial | fixed | `TestShelvedBillsCanBeConfirmedAfterATheft` |
 | [7411](7411-bank-check-fails-a-core-that-answers-pending.md) | E | `relay bank check` fails a core that answers `pending` | an independent trial | fixed | `TestACoreMayAnswerPendingBeforeItDecides` |
 | [7412](7412-a-lost-offer-is-never-ended-at-the-hub.md) | E | After a gateway loses its database, its hub is not told that some offers have failed | an independent trial | fixed | `TestAnOfferThatTheRowsHaveLostIsEndedAtTheHub` |
+| [7500](7500-a-wallets-repeats-rob-a-connector.md) | A | A wallet's repeated records stall its ledger, and an honest connector loses money | an independent trial | fixed | `TestCommandsThatNameOldEscrowsKeepEveryRoundShort` |
+| [7501](7501-repeats-of-old-orders-stall-a-busy-ledger.md) | D | Repeats of old orders stall a busy ledger, and put its wallet out | an independent trial | fixed | `TestCommandsThatNameOldEscrowsKeepEveryRoundShort` |
+| [7502](7502-a-confirmed-order-hangs-on-a-full-disk.md) | D | A confirmed order neither ends nor can be read while its ledger is short of disk | an independent trial | fixed | `TestALedgerAtItsFloorEndsAnOrderThatItsWalletHasConfirmed` |
+| [7503](7503-a-busy-ledger-that-is-restored-never-opens.md) | D | A busy ledger that is restored never opens | an independent trial | fixed | `TestCommandsThatAShutLedgerRefusesDoNotHoldUpAWalletsRows` |
 
 <!-- lab/bugs/list ends here. -->

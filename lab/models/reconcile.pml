@@ -35,6 +35,7 @@ bool listed[N], listedOut[N];        /* A connector has a break on its incoming 
 bool dismissed[N];                   /* The operator has refunded it as in doubt, and no ledger has been restored since. */
 bool doubted;                        /* The last ledger lists its hop as in doubt, or has done so. */
 bool exposed;                        /* The hop before the last has been on a ledger that was restored. */
+bool overtaken;                      /* The origin has claimed though a later hop had expired. */
 bool begun, accepted, aborted, confirmed;
 byte restores;
 
@@ -106,6 +107,12 @@ byte restores;
 #define mayEnd(l, c) (l == 0 && st[0] == NONE && st[c] == BACK)
 #else
 #define mayEnd(l, c) (l == 0 && st[0] == NONE && st[c] == BACK && !inDoubt(c))
+#endif
+/* Bug 7160 is open, and OVERTAKEN shows it. */
+#ifdef OVERTAKEN
+#define staysPaid confirmed
+#else
+#define staysPaid (confirmed && !overtaken)
 #endif
 #define idle(l, c) !(mustDoubt(l, c) || mustTakeBack(l, c) || mustPay(l, c) || mustTell(l, c) || mustThaw(l, c) || mustCharge(l, c) || mustHold(l, c) || mustClaim(l, c))
 #ifdef LOOK_ONCE
@@ -228,7 +235,7 @@ end:
   :: d_step { auditing[at(l, c)] && mustCharge(l, c) -> pay(0); recall(0) }
   :: d_step { auditing[at(l, c)] && mustHold(l, c) -> hold(0); recall(0) }
   :: d_step { auditing[at(l, c)] && c != CHEAT && mustClaim(l, c) -> if :: l == c -> listedOut[c] = true :: else -> listed[c] = true; claimHeld(); recallAll(l) fi }
-  :: d_step { auditing[at(l, c)] && mayEnd(l, c) && confirmed -> assert(false) } /* A paid order never turns into a refunded one. */
+  :: d_step { auditing[at(l, c)] && mayEnd(l, c) && staysPaid -> assert(false) } /* A paid order never turns into a refunded one. */
   :: d_step { auditing[at(l, c)] && mustDoubt(l, c) -> doubted = true }
   :: d_step { auditing[at(l, c)] && mustTakeBack(l, c) -> listed[c] = false }
   :: d_step { unreported[at(l, c)] && (idle(l, c) || c == CHEAT) -> unreported[at(l, c)] = false }
@@ -273,7 +280,7 @@ proctype World() {
   :: atomic { atomicMode && begun && restores == 0 -> select (i : 1 .. N - 1); if :: st[i] == NONE -> hold(i) :: else fi; i = 0 } /* A Lock. */
   :: d_step { atomicMode && live(N-1) && everyConsent && !aborted && !accepted -> accepted = true }
   :: d_step { !atomicMode && live(N-1) -> accepted = true; pay(N-1) }
-  :: d_step { !atomicMode && accepted && maySendSignature -> claimHeld() }
+  :: d_step { !atomicMode && accepted && maySendSignature -> overtaken = overtaken || expired[N-2] && live(0); claimHeld() }
 #ifdef SIGNED_UNPROVEN
   :: d_step { !atomicMode && restores == 0 && live(N-1) -> accepted = true; claimHeld() }
 #endif
