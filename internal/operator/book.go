@@ -37,17 +37,13 @@ type visit struct {
 	era   *protocol.EraID
 	pools []protocol.Pool
 	only  *protocol.Sieve // For its readings of history.
+	turn  turn
 }
 
 func (b *Book) visit(ctx context.Context, do func(*visit) error) error {
-	turn, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	release, err := b.line.Hold(turn)
-	if err != nil {
-		return err
-	}
-	defer release()
-	return do(&visit{Line: b.line, ctx: ctx})
+	v := &visit{Line: b.line, ctx: ctx}
+	defer v.turn.end()
+	return do(v)
 }
 
 var advice = map[protocol.Refusal]string{
@@ -58,6 +54,9 @@ var advice = map[protocol.Refusal]string{
 }
 
 func ask[R wire.Value](v *visit, request wire.Value) (none R, _ error) {
+	if err := v.turn.take(v.ctx, v.Line); err != nil {
+		return none, err
+	}
 	ctx, cancel := context.WithTimeout(v.ctx, patience)
 	defer cancel()
 	reply, era, err := v.Ask(ctx, request)
@@ -117,10 +116,28 @@ func (v *visit) status() (*protocol.Status, error) {
 // Account reads any account's money and standing.
 func (b *Book) Account(ctx context.Context, address string) (a client.BookAccount, err error) {
 	err = b.visit(ctx, func(v *visit) (err error) {
-		a, err = v.read(address)
+		if a, err = v.read(address); err == nil {
+			err = v.ownBalance(address)
+		}
 		return err
 	})
-	return a, err
+	if err != nil {
+		return client.BookAccount{}, err
+	}
+	return a, nil
+}
+
+// ownBalance reads the pools, and refuses a name that draws on one: the ledger gives that the pool's balance.
+func (v *visit) ownBalance(address string) error {
+	none, err := ask[*protocol.Balances](v, &protocol.ListAccounts{After: "~"}) // No name comes so late.
+	if err != nil {
+		return err
+	}
+	_, account, _ := strings.Cut(address, ":")
+	if v.pools = none.Pools; v.holder(account) != account {
+		return refuse(protocol.Unsupported, "%s has no balance of its own here, since it draws on %s: ask about that one", address, v.address(v.holder(account)))
+	}
+	return nil
 }
 
 func (v *visit) read(address string) (client.BookAccount, error) {

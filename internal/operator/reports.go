@@ -44,6 +44,7 @@ func (v *visit) awaitTime(t time.Time) error {
 // each shows the records of a history in turn, for as long as more wants them.
 func (v *visit) each(h protocol.History, more func(*protocol.Escrow) bool) error {
 	for h.Limit, h.Only = pageSize, cmp.Or(h.Only, v.only); ; {
+		v.turn.share(v.ctx)
 		page, err := ask[*protocol.Page](v, new(h))
 		if err != nil {
 			return err
@@ -114,7 +115,7 @@ type table struct {
 }
 
 func (v *visit) table(to io.Writer, header string) table {
-	t := table{bufio.NewWriterSize(to, 64<<10), v}
+	t := table{bufio.NewWriterSize(yielding{to, &v.turn}, 64<<10), v}
 	t.line(header)
 	return t
 }
@@ -191,6 +192,7 @@ func (v *visit) trialBalance(t table, at time.Time) error {
 		if !page.More {
 			break
 		}
+		v.turn.share(v.ctx)
 		if page, err = ask[*protocol.Balances](v, &protocol.ListAccounts{After: page.Accounts[len(page.Accounts)-1].Account}); err != nil {
 			return err
 		}
@@ -270,12 +272,8 @@ func (v *visit) statement(t table, address string, from, until time.Time) error 
 	if err != nil {
 		return err
 	}
-	none, err := ask[*protocol.Balances](v, &protocol.ListAccounts{After: "~"}) // No name comes so late.
-	if err != nil {
+	if err := v.ownBalance(address); err != nil {
 		return err
-	}
-	if v.pools = none.Pools; v.holder(account) != account {
-		return refuse(protocol.Unsupported, "%s has no balance of its own here, since it draws on %s: ask for that one's statement", address, v.address(v.holder(account)))
 	}
 	for _, pool := range v.pools {
 		if pool.Account == account {
