@@ -226,6 +226,8 @@ func (o *Office) command(ctx context.Context, deed customer.Deed, all []*target)
 		}
 		if all[i].refusal = explain(r.Refusal); action == client.Open || action == client.Reopen {
 			unopened = append(unopened, &target{account: all[i].account})
+		} else if action == client.Unfreeze && r.Refusal == protocol.AccountFrozen {
+			all[i].refusal = wallet.Refuse(r.Refusal, "the ledger's operator has frozen the account, and only the operator can lift that")
 		}
 	}
 	_ = o.saveNames(ctx, unopened) // A name that is left behind matches nothing, and the next opening replaces it.
