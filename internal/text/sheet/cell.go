@@ -2,6 +2,8 @@
 package sheet
 
 import (
+	"bytes"
+	"encoding/json"
 	"regexp"
 	"strings"
 	"unicode"
@@ -25,6 +27,16 @@ func Cell(text string) string {
 		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
 	}
 	return text
+}
+
+// JSONCell is Cell for a JSON object, in which an apostrophe would change a value. Once compacted, it can have
+// a semicolon only in a string, and no tab or line break, so an escape hides every formula.
+func JSONCell(text string) string {
+	var compact bytes.Buffer
+	if formula.MatchString(text) && json.Compact(&compact, []byte(text)) == nil {
+		text = strings.ReplaceAll(compact.String(), ";", `\u003b`)
+	}
+	return Cell(text)
 }
 
 // harmless spares most names and keys the search for a formula, which is a tenth of an export's time.

@@ -224,6 +224,6 @@ func (t *transmittal) line(money currencies) string {
 	}
 	return strings.Join([]string{
 		kind, t.Updated.Format(time.RFC3339Nano), t.ID, sheet.Cell(t.Sender), sheet.Cell(t.Receiver), sent, money.cells(t.Receiver, t.Amount), fee,
-		sheet.Cell(strings.Join(route, " > ")), sheet.Cell(t.Memo), t.Returns, sheet.Cell(parties),
+		sheet.Cell(strings.Join(route, " > ")), sheet.Cell(t.Memo), t.Returns, sheet.JSONCell(parties),
 	}, ",") + "\n"
 }

@@ -676,6 +676,7 @@ paths:
         A line is outgoing or incoming. The last is the total, with the count under id, and without it the export is incomplete.
         An incoming payment's amount sent and earlier hops are the word of its sender's provider. If it has no party data, it lacks that amount
         and has "..." for the earlier connectors. Parties is "lost" if the wallet can no longer read it.
+        Where a spreadsheet could take part of it for a formula, its JSON is compacted and its semicolons are escaped, which changes no value.
       parameters:
         - {name: from, in: query, schema: {type: string}, description: "A day in UTC, or an RFC 3339 time."}
         - {name: until, in: query, schema: {type: string}, description: "Likewise. It is not included, and must have passed on the ledger."}

@@ -149,12 +149,11 @@ func (s *server) revokeToken(r *request) (any, error) {
 }
 
 func (s *server) export(r *request) (any, error) {
-	from, badFrom := parseTime("from", r.query("from"))
-	until, badUntil := parseTime("until", r.query("until"))
+	from, until, badPeriod := r.period()
 	after, badAfter := parseCursor("after", cmp.Or(r.query("after"), "0"))
 	through, badThrough := parseCursor("through", cmp.Or(r.query("through"), "0"))
 	_, unserved := s.core.Present(r.Context())
-	if err := cmp.Or(badFrom, badUntil, badAfter, badThrough, unserved); err != nil {
+	if err := cmp.Or(badPeriod, badAfter, badThrough, unserved); err != nil {
 		return nil, err
 	}
 	era, err := s.core.rows.Life(r.Context()) // Its reads must all be of one history.

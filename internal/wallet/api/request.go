@@ -262,6 +262,16 @@ func parseCursor(name, text string) (uint64, error) {
 }
 
 // parseTime reads a parameter, which is zero if absent.
+// period reads the one in a query. Either end may be zero.
+func (r *request) period() (from, until time.Time, _ error) {
+	from, badFrom := parseTime("from", r.query("from"))
+	until, badUntil := parseTime("until", r.query("until"))
+	if !until.IsZero() && until.Before(from) {
+		return from, until, wallet.Refuse(protocol.Malformed, "the period ends before it begins")
+	}
+	return from, until, cmp.Or(badFrom, badUntil)
+}
+
 func parseTime(name, text string) (time.Time, error) {
 	for _, layout := range []string{time.DateOnly, time.RFC3339} {
 		if t, err := time.Parse(layout, text); err == nil || text == "" {

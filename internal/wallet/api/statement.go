@@ -20,12 +20,11 @@ const statementHeader = "time,id,state,counterparty,debit,credit,asset,key,memo,
 
 // statement streams an account's ended payments as CSV, oldest first.
 func (s *server) statement(r *request) (any, error) {
-	from, badFrom := parseTime("from", r.query("from"))
-	until, badUntil := parseTime("until", r.query("until"))
+	from, until, badPeriod := r.period()
 	account, badAccount := s.core.Account(r.Context(), r.PathValue("account"))
 	era, unserved := s.core.Era(r.Context())
 	since, ended := r.since()
-	if err := cmp.Or(badFrom, badUntil, badAccount, unserved, ended); err != nil {
+	if err := cmp.Or(badPeriod, badAccount, unserved, ended); err != nil {
 		return nil, err
 	}
 	if err := s.office.AwaitEnd(r.Context(), until); err != nil {
@@ -82,7 +81,7 @@ func (s *server) openStatement(r *request, st *statement) error {
 	return err
 }
 
-// writeStatement returns the cursor of the last line.
+// writeStatement returns the cursor of the last payment that it read. One that has no line may still count in the opening balance.
 func (s *server) writeStatement(r *request, st statement, to io.Writer) (last uint64, err error) {
 	out := bufio.NewWriter(to) // Flush reports the error of any write.
 	_, _ = out.WriteString(statementHeader)
@@ -105,13 +104,17 @@ func (s *server) writeStatement(r *request, st statement, to io.Writer) (last ui
 			return 0, refusal
 		}
 		for _, e := range page.Events {
+			if e.Cursor > st.through {
+				break
+			}
+			last = e.Cursor
 			// A later page may have earlier times, if an operator has put the ledger's time back.
 			p := &e.Payment
 			switch st.balance += search.Change(p); {
-			case e.Cursor <= st.through && !p.Updated.Before(st.from) && (st.until.IsZero() || p.Updated.Before(st.until)):
+			case !p.Updated.Before(st.from) && (st.until.IsZero() || p.Updated.Before(st.until)):
 				open()
 				_, _ = out.WriteString(st.line(p, openpayments.Description(s.core.rows.Peek(), p)))
-				last, closing = e.Cursor, st.balance
+				closing = st.balance
 			case !opened && p.Updated.Before(st.from):
 				closing = st.balance
 			}

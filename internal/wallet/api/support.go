@@ -46,24 +46,21 @@ func (r *request) filter() (f client.Filter, err error) {
 		}
 		return n
 	}
-	from, badFrom := parseTime("from", r.query("from"))
-	until, badUntil := parseTime("until", r.query("until"))
+	from, until, badPeriod := r.period()
 	f = client.Filter{From: from, Until: until, Least: amount("least"), Most: amount("most"), Counterparty: r.query("counterparty")}
 	_, noAddress := protocol.ParseAddress(f.Counterparty)
 	switch {
-	case cmp.Or(err, badFrom, badUntil) != nil:
-		return f, cmp.Or(err, badFrom, badUntil)
+	case cmp.Or(err, badPeriod) != nil:
+		return f, cmp.Or(err, badPeriod)
 	case f.Most != 0 && f.Most < f.Least:
 		return f, wallet.Refuse(protocol.BadAmount, "most is less than least")
-	case !until.IsZero() && until.Before(from):
-		return f, wallet.Refuse(protocol.Malformed, "the period ends before it begins")
 	case f.Counterparty != "" && noAddress != nil && !protocol.ValidName(f.Counterparty):
 		return f, wallet.Refuse(protocol.Malformed, "counterparty must be an address such as japan:2, or a ledger")
 	}
 	return f, nil
 }
 
-// filtered is a page of history that has only what a filter picks. It is full unless it is the last.
+// filtered is a page of history that has only what a filter picks. It is full unless it is the last, or the next is out of reach.
 func (s *server) filtered(r *request, asked client.Filter, before uint64) (history client.History, err error) {
 	if err := r.spend(pageCost); err != nil {
 		return history, err
@@ -75,5 +72,8 @@ func (s *server) filtered(r *request, asked client.Filter, before uint64) (histo
 		}
 		return history.Before == 0
 	})
+	if n := len(history.Events); n > 0 && wallet.RefusalOf(err) == protocol.Archived {
+		history.Before, err = history.Events[n-1].Cursor, nil
+	}
 	return history, err
 }
