@@ -63,7 +63,7 @@ func (c *Connector) Positions(now protocol.Instant) []client.Position {
 		if a == nil || !a.hasBalance {
 			continue
 		}
-		p := client.Position{Ledger: ledger, Money: int64(a.balance + a.held()), Floor: int64(a.position.floor), Hourly: int64(hourly[ledger]), Frozen: c.prices.Frozen(ledger)}
+		p := client.Position{Ledger: ledger, Money: int64(a.balance - a.reserved + a.held()), Floor: int64(a.position.floor), Hourly: int64(hourly[ledger]), Frozen: c.prices.Frozen(ledger)}
 		if p.Hourly > 0 {
 			p.Hours = new(float64(max(p.Money-p.Floor, 0)) / float64(p.Hourly))
 			p.Low = *p.Hours < c.settings.CoverWanted().Hours()
