@@ -19,6 +19,7 @@ type Credentials struct {
 	wallets    map[string]*client.Client // By ledger.
 	connectors map[string]*config.ConnectorSettings
 	books      map[string]*client.Book // By ledger.
+	unserved   []string                // The ledgers whose operators' files have no address for their books.
 	scopes     []client.Scope          // Of the wallet's token, if that is a named one.
 }
 
@@ -39,6 +40,9 @@ func ReadCredentials(paths []string) (Credentials, error) {
 	}
 	return c, nil
 }
+
+// UnservedBooks names the ledgers whose operators' files were read, and whose books the console cannot reach.
+func (c *Credentials) UnservedBooks() []string { return c.unserved }
 
 // AddBook gives the console a ledger's book.
 func (c *Credentials) AddBook(ledger string, book *client.Book) { c.books[ledger] = book }
@@ -69,7 +73,11 @@ func (c *Credentials) add(path string) error {
 		return fmt.Errorf("the directory does not list %q", n.Name)
 	}
 	ledger, _, _ := strings.Cut(n.Name, "/")
-	serves := n.Admin != nil && network.Ledger(ledger) != nil && network.Ledger(ledger).Operator == n.Name
+	operates := network.Ledger(ledger) != nil && network.Ledger(ledger).Operator == n.Name
+	serves := operates && n.Admin != nil
+	if operates && !serves {
+		c.unserved = append(c.unserved, ledger)
+	}
 	if self.Role == config.Client && !serves {
 		return nil // A pattern may take in a standby's file, or that of an operator which serves no book.
 	}

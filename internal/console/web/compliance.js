@@ -37,8 +37,8 @@ function listForm(at, which, title, present) {
   return [
     h('p', `${title}: ${allowed(present)}.`),
     can(at, 'comply') && h('form.inline', {onsubmit},
-      h('select', {name: 'how', 'aria-label': `Kind of list of ${title.toLowerCase()}`}, h('option', {value: 'refuse'}, 'All but'), h('option', {value: 'allow'}, 'Only')),
-      h('input', {name: 'names', placeholder: 'The whole list', 'aria-label': title}), h('button', {disabled: busy(name)}, `Set the ${title.toLowerCase()}`)),
+      h('select', {name: 'how', 'aria-label': `Kind of list of ${title.toLowerCase()}`}, h('option', {value: 'refuse'}, 'All but'), h('option', {value: 'allow', selected: Boolean(present.allow)}, 'Only')),
+      h('input', {name: 'names', value: (present.allow ?? present.refuse ?? []).join(', '), placeholder: 'The whole list', 'aria-label': title}), h('button', {disabled: busy(name)}, `Set the ${title.toLowerCase()}`)),
     outcome(name),
   ]
 }

@@ -64,10 +64,13 @@ function story(p) {
       (took ? ` at ${clock(first.settled_at)}, ${took} after it was locked.` : '.')
   }
   if (!first) return `The wallet has the order, and has locked nothing yet. ${hindrance(p)}`
+  if (p.hops.some(hop => hop.state === 'executed')) return `${p.receiver} has signed, and the other hops have yet to settle.`
+  // The sender's wallet sees no signature until some hop has executed.
   const next = p.hops.findIndex(hop => hop.state === 'absent')
-  const awaited = next > 0 ? `${p.hops[next - 1].payee} to pass it on` : `${p.receiver} to sign`
+  const awaited = next > 0 ? `${p.hops[next - 1].payee} to pass it on`
+    : `${p.receiver} to sign, or if it has, for ${p.mode === 'atomic' ? 'the notaries, ' : ''}a connector or a ledger`
   return first.state === 'refunded' ? `${p.sender} has its money back, and its wallet is deciding whether to try another route. ${hindrance(p)}`
-    : `${cost} is locked, waiting for ${awaited}. Without a signature by ${clock(p.deadline)}, it all comes back.`
+    : `${cost} is locked, waiting for ${awaited}. The deadline is ${clock(p.deadline)}. Unless the receiver is paid, it all comes back.`
 }
 
 // hindrance names what the console can see that could hold a payment up.
@@ -76,7 +79,9 @@ function hindrance(p) {
   const out = [...ends.map(l => l.wallet), ...far ? store.net.connectors.map(c => c.name) : []].filter(name => ['down', 'unready'].includes(store.net.nodes[name]))
   const causes = [...new Set(out)].slice(0, 5).map(name => `${name} is ${isDown(name) ? 'down' : 'not ready'}`).concat(
     store.net.ledgers.filter(l => l.stalled).map(l => `${l.id} has no quorum`), p.mode !== 'universal' && undecided() ? ['the notaries have no quorum'] : [])
-  return (causes.length ? `It may be waiting because ${list(causes)}.` : 'No node is seen to be down, so it may be waiting for room at a connector.') +
+  const blind = Object.values(store.net.nodes).every(state => state === 'unknown')
+  return (causes.length ? `It may be waiting because ${list(causes)}.`
+    : blind ? 'This console cannot see whether any node is down.' : 'No node is seen to be down, so it may be waiting for room at a connector.') +
     (p.deadline ? ` It goes on by itself, or ends unpaid by ${clock(p.deadline)}.` : '')
 }
 

@@ -24,9 +24,9 @@ export const url = (path, query) => `${path}?${new URLSearchParams(query)}`
 
 export const today = () => new Date().toISOString().slice(0, 10)
 
-/** @type {() => Element[]} */
-export const periodFields = () => [
-  h('label', 'First day ', h('input', {name: 'first', type: 'date', max: today()})), h('label', 'Last day ', h('input', {name: 'last', type: 'date'}))]
+/** @type {(days?: Record<string, string>) => Element[]} */
+export const periodFields = ({first, last} = {}) => [
+  h('label', 'First day ', h('input', {name: 'first', type: 'date', value: first, max: today()})), h('label', 'Last day ', h('input', {name: 'last', type: 'date', value: last}))]
 
 /**
  * read draws the latest answer, and asks again once that is older than some milliseconds.

@@ -81,7 +81,7 @@ function forget(error) {
 function show(order) {
   if (inDoubt()?.key !== order.key) return
   sessionStorage.setItem('sent', JSON.stringify(order))
-  typed.amount = '' // Back must not lead to a form that looks unsent.
+  typed.amount = typed.memo = '' // Back must not lead to a form that looks unsent.
   forget()
   if (location.hash === path('send')) location.hash = path('payment', order.sender, order.key)
 }

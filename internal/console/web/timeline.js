@@ -17,7 +17,7 @@ export function timeline(p) {
   const limit = (ms, y1, y2) => ms <= span && h('line.limit', {x1: x(ms), x2: x(ms), y1, y2})
 
   function bar(hop, y) {
-    if (!hop.prepared_at) return h('text', {x: left + 8, y: y + 5}, hop.state === 'unknown' ? 'its ledger does not answer' : p.state === 'pending' ? 'not locked yet' : 'never locked')
+    if (!hop.prepared_at) return h('text', {x: left + 8, y: y + 5}, unseen(p, hop))
     const from = since(hop.prepared_at), to = end(hop)
     return h(`g.${tone(hop.state)}`,
       h('rect.bar', {x: x(from), y: y - 9, width: Math.max(3, x(to) - x(from)), height: 18, rx: 4}),
@@ -38,4 +38,11 @@ export function timeline(p) {
         h('text.name.end', {x: left - 24, y}, money(hop.ledger, hop.amount)),
         hop.expiry && limit(since(hop.expiry), y - 14, y + 14), bar(hop, y))
     })))
+}
+
+// unseen explains a hop with no times. It has no state either if the payment was read without a trace.
+function unseen(p, hop) {
+  if (hop.state === 'unknown') return 'its ledger does not answer'
+  if (hop.state !== 'absent' || p.state === 'paid') return 'could not be traced'
+  return p.state === 'pending' ? 'not locked yet' : 'never locked'
 }
