@@ -114,6 +114,9 @@ func (s *session) startConsole(credentials console.Credentials, demo console.Dem
 	link, err := console.Start(s.ctx, s.console, credentials, demo)
 	if err == nil {
 		s.say("%s %s", bold.of("Console:"), link)
+		for _, ledger := range credentials.UnservedBooks() {
+			s.say("It lacks the book of %s. For that, add an [admin] section to the operator's file, and run: relay book serve", ledger)
+		}
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -162,9 +163,23 @@ func (s *session) printOutcome(p client.Payment) {
 	case client.Refused:
 		s.say("%s No money was locked.%s", red.of("Refused."), why(p.Failure))
 	default:
-		s.say("%s %s is on its way from %s to %s, which has until %s to sign.",
-			yellow.of("Pending."), amount, p.Sender, p.Receiver, moment(p.Deadline))
+		s.say("%s %s is on its way from %s to %s%s", yellow.of("Pending."), amount, p.Sender, p.Receiver, awaited(&p))
 	}
+}
+
+// awaited ends the sentence about a pending payment. The sender's wallet sees no signature until some hop has executed.
+func awaited(p *client.Payment) string {
+	if slices.ContainsFunc(p.Hops, func(hop client.Hop) bool { return hop.State == "executed" }) {
+		return fmt.Sprintf(". %s has signed, and the other hops have yet to settle.", p.Receiver)
+	}
+	text := fmt.Sprintf(", which has until %s to sign.", moment(p.Deadline))
+	switch {
+	case len(p.Hops) == 0 || p.Hops[len(p.Hops)-1].State == "absent":
+		return text
+	case p.Mode == client.Atomic:
+		return text + " If it has signed, the notaries, a connector or a ledger are awaited."
+	}
+	return text + " If it has signed, a connector or a ledger is awaited."
 }
 
 func why(failure *client.Error) string {

@@ -80,7 +80,7 @@ To add a replica, use "relay keygen ledger".`,
 	flags.StringToStringVar(&r.sites, "site", nil, "say where replicas are, as `REPLICA=SITE`")
 	flags.StringVar(&r.safe, "identities", local.SafeFolder, "the `folder` of your offline keys")
 	flags.DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the change")
-	restrict(cmd, "identities", "has no use in a listing, which needs no key", func([]string) bool { return len(r.named()) > 0 })
+	restrict(cmd, "identities", "has no use in a listing, which needs no key", func([]string) bool { return len(r.named())+len(r.sites) > 0 })
 	return cmd
 }
 

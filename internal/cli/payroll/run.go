@@ -247,7 +247,10 @@ func (r *Run) order(row *Row) client.Order {
 func (r *Run) quote(ctx context.Context, row *Row, faulty *atomic.Bool) (client.Quote, error) {
 	return insist(ctx, r.Patience, func(ctx context.Context) (client.Quote, error) {
 		q, err := r.Wallet.Quote(ctx, r.order(row))
-		if err == nil && q.Unchecked != nil && !faulty.Load() {
+		switch refusal, _ := errors.AsType[*client.Error](err); {
+		case refusal != nil && refusal.Code == string(protocol.Busy) && faulty.Load():
+			err = nil // Nothing will be sent, and too many wrong names may be why no more are checked.
+		case err == nil && q.Unchecked != nil && !faulty.Load():
 			err = customer.Refuse(protocol.Unavailable, "nothing was sent, since the receiver on line %d could not be checked: %s", row.Line, q.Unchecked.Message)
 		}
 		return q, err
