@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a proxy whose error pages are JSON, and a lost answer
 - Found by: an independent trial (G23)
-- Tests: `TestOnlyTheWalletsOwnRefusalSaysThatNothingWasDone`, `TestARefusalAtTheOtherNodeSaysNothingOfATryThatWasUnavailable`, `TestACommandThatMayHaveMovedMoneyShowsItsKey`, `TestAPageIsNotToldNoOfAnOrderThatMayHavePaid`, `TestARefusalThatMayPassDoesNotHaveTheStatusOfAFinalOne`
+- Tests: `TestOnlyTheWalletsOwnRefusalSaysThatNothingWasDone`, `TestARefusalAtTheOtherNodeSaysNothingOfATryThatWasUnavailable`, `TestACommandThatMayHaveMovedMoneyShowsItsKey`, `TestTheRepeatOfAnIssueWhoseVolumeIsAwayIsNotCalledRefused`, `TestAPageIsNotToldNoOfAnOrderThatMayHavePaid`, `TestARefusalThatMayPassDoesNotHaveTheStatusOfAFinalOne`
 
 **How it showed.** A proxy answered 504 with `{"code": "gateway_timeout"}` after the money had moved. `relay pay`, `withdraw` and `desk pay` reported a final refusal with no key, and the same command then paid again. `deposit` and `withdraw` hid their key even after `unavailable`.
 
@@ -13,7 +13,7 @@
 **The fix.** One table in `client/refusals.go` gives each code its class and its status. The client believes a code only under its own status, or under the 422 and 401 that desks and books give. Anything else is no answer.
 The wallet, the desk and the book take their statuses from it, and the commands, payrolls, streams, the treasury and the console take their classes. A command shows its key whenever the class is unknown.
 
-The same mistake was in four more places. The client returned the second node's refusal after the first had said `unavailable`. The operator's transfers said "changed nothing" of `too_old` and `archived`, and the console said "Nothing was paid". `relay pay` returned a quote's refusal without looking at its key again.
+The same mistake was in four more places. The client returned the second node's refusal after the first had said `unavailable`. The operator's transfers said "changed nothing" of `too_old` and `archived`, and the console said "Nothing was paid". A trial had seen the first at the repeat of an issue whose volume was away. `relay pay` returned a quote's refusal without looking at its key again.
 
 We turned down calling every unlisted code unknown. Other firms and later releases may give new names, which the API says to take for a plain no, and only we answer those with 422.
 

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: plain use of `relay history --least` or `--most`
 - Found by: an independent trial (G28)
-- Tests: none
+- Tests: `TestAFilterByAmountFindsARefundedPayment`
 
 **How it showed.** 1,500 was locked for a payment to another ledger, and refunded. A search from 1,000 to 2,000 left it out, and a search for at most 5 listed it. A search by date or by counterparty finds it.
 

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a start or a takeover, and an account that is draining
 - Found by: an independent trial (G31)
-- Tests: none
+- Tests: `TestAnAccountsHoursAreRightSoonAfterAStart`
 
 **How it showed.** After 20 s at a rate that empties the account in an hour, the desk said that the money would last about 30 hours, and that this was not low.
 

@@ -5,9 +5,9 @@
 - Family: tools
 - Takes: a change of the operator's key, or of all the replicas' addresses
 - Found by: an independent trial (G43)
-- Tests: none
+- Tests: `TestAServedBookOutlastsAChangeOfItsKey`
 
-**How it showed.** After the guide's change of the key, the server answered every call, freezes too, with `unavailable` after 30 s, until it was restarted. The commands worked with the same file.
+**How it showed.** After the guide's change of the key, the server answered every call, freezes too, with `unavailable` after 30 s, until it was restarted. The commands worked with the same file. New addresses for all the replicas did the same, which the test does not show.
 
 **Cause.** It loads the key and the directory once (`bookHandler` in `cli/book.go`), and each new link of its `operator.Line` starts from that copy.
 

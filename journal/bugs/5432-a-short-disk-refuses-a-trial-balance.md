@@ -5,7 +5,7 @@
 - Family: tools
 - Takes: a short disk, and a cut-off after the ledger's last record
 - Found by: an independent trial (G43)
-- Tests: none
+- Tests: `TestAShortDiskRefusesNoTrialBalance`
 
 **How it showed.** `relay book trial-balance --at`, `statement` and `journal` were refused as `disk_full`. Such a ledger makes no records, so that holds for the close of every later day. A report with no cut-off is given.
 

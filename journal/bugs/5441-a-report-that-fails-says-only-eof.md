@@ -5,7 +5,7 @@
 - Family: tools
 - Takes: a statement or an export over a volume that is away
 - Found by: an independent trial (G44)
-- Tests: none
+- Tests: `TestAReportOverAMissingVolumeSaysWhyItFails`
 
 **How it showed.** The command failed, as it should, but did not say that a volume was missing.
 

@@ -5,7 +5,7 @@
 - Family: tools
 - Takes: a lost order, and a like payment made meanwhile
 - Found by: an independent trial (G45)
-- Tests: none
+- Tests: `TestAnOrderInDoubtCanBeSentAgainBesideALikePayment`
 
 **How it showed.** The trial reported only that the button can lead nowhere. We found this way to it by reading: the first try does not reach the console, and a like payment is made from another tab. Each repeat is then refused as `alike`, and the page offers no way to say that both are meant. The only way on is a new key, which the page says could pay twice.
 

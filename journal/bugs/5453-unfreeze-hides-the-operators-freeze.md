@@ -1,14 +1,15 @@
 # 5453. The console's Unfreeze does not say that the freeze is the operator's
 
-- State: open
+- State: fixed
 - Class: E
-- Family: tools
 - Takes: a provider that unfreezes an account which the operator has frozen
 - Found by: an independent trial (G45)
-- Tests: none
+- Tests: `TestUnfreezeSaysThatTheFreezeIsTheOperators`
 
-**How it showed.** The account stayed frozen, and nothing said who could lift that.
+**How it showed.** Unfreeze was refused with "the account is frozen: unfreeze it first, or if the ledger's operator has frozen it, ask the operator". The command and the API said the same.
 
-**Cause.** The provider's freeze and the operator's are apart, and the wallet shows one standing for both. The page took the wallet's success for the end of the freeze.
+**Cause.** The wallet had one text for that refusal, whatever had been asked.
 
-**The fix that we would try.** The page reads the account again, and says so if it is still frozen.
+**The fix.** The ledger refuses an unfreeze in that way only under the operator's freeze, so the wallet says just that. We first guessed that the console took the refusal for a success, which it does not.
+
+**Cost.** None.

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a key such as `/a` or `x/../a` in the path, and a path in `proxy_pass`
 - Found by: a review (K18)
-- Tests: none
+- Tests: `TestAKeyInAPathIsNeverTakenForAnother`
 
 **How it showed.** This is what [bug 3680](3680-a-proxy-shortens-a-paid-key.md) left. A payment under `x/../a` is read as `not_found`, and a read of `/a` shows the payment `a`. The Go client and the commands put keys in the query, which is right for every key.
 

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a wallet's clock up to 10 s fast, or a connector's that is slow
 - Found by: a review (K20)
-- Tests: none
+- Tests: `TestAWrongClockGivesNoFalseReason`
 
 **How it showed.** [The work on clocks](../two-clocks.md) left two cases. An order with a short deadline is refused for good as `too_little_time` if its wallet's clock is a few seconds fast. A connector whose clock is slow does not pay out, and the sender is told that it stalled. No money is lost.
 

@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a refusal just after a wallet's restart or takeover
 - Found by: a review (K21)
-- Tests: none
+- Tests: `TestAnOrderThatLockedNothingIsRefusedEvenAfterARestart`
 
 **How it showed.** An order that is too dear ends as `refunded`, and not `refused`, though no money was ever locked. The sender is not charged either way. In the other direction, `refused` can be said of an order for which a connector had locked, if the wallet's clock is wrong by more than its ledger's `skew`. That half is from reading, and has no test.
 

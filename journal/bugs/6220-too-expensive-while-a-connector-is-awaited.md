@@ -4,7 +4,7 @@
 - Class: B
 - Takes: a wallet or a connector that has just started
 - Found by: a review (K22)
-- Tests: none
+- Tests: `TestAnOrderIsNotTooExpensiveWhileACheaperConnectorIsAwaited`
 
 **How it showed.** This is what [bug 983](983-no-route-while-prices-are-awaited.md) left. A wallet knows one dear route, and has yet to hear from a cheap connector. It refuses the order for good, though it would be paid a moment later.
 
