@@ -14,6 +14,6 @@ A connector with two nodes could be told `TakeOver` and `Outranked` by turns, so
 **The fix.** A connector with no partner ignores `Outranked`. If it has a successor that it does not know of, it is only turned away until it hears of that. A connector's node begins at most two spells of waiting in the time for which a waiting core lingers.
 A first node's ranks are even, and a second's odd.
 
-**What is left.** A lying home ledger can keep a pair from trading. It can also restart both nodes at one moment, which the gap of `standby_claims` does not cover together with two failovers at their bounds.
+**What is left.** A lying home ledger can keep a pair from trading. It could also restart both nodes at one moment, until [bug 2407](2407-a-standby-gap-is-too-short.md) was fixed.
 
 **The tests** fail without the fix. They run the spells with a stand-in for the core, and move no money.

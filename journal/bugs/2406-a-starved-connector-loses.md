@@ -37,7 +37,7 @@ That stall must last until the connector's incoming escrow is about to expire.
 **An attempt that failed, and why.** In the simulator we paused the first of two connectors, killed the origin, and started it again 3 s before its own hop expired. That connector lost the payment, even when we let the origin claim after the later hop's expiry.
 The origin was also waiting out its patience three times. [Bug 5130](5130-a-restarted-origin-claims-too-late.md) mends both, and an origin that is back half a second before the expiry now claims in time there.
 
-**What might still be mended.** If the receiver's wallet dies between its claim and the news of it, no spare is ever made, though the last ledger has the signature. The origin does not ask that ledger for it.
+**What might still be mended.** If the receiver's wallet dies between its claim and the news of it, no spare is ever made, though the last ledger has the signature. The origin does not ask that ledger for it. That is [bug 5131](5131-a-signature-gets-no-spare.md).
 
 **Relay's own load.** That once added to such a stall: [bug 3431](3431-a-starved-start-loses-universal-payments.md). Now a wallet sends nothing after payments that have not arrived, and a connector stops paying out once news or a claim has used half of its gap, whatever wallets do.
 The last test starves a connector or a hub under wallets that keep to their credits, and under wallets that do not. That is evidence, and no proof for every load: [one flood on a full machine](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) cost a payment before its leader's rounds were bounded.

@@ -3,7 +3,7 @@
 - State: fixed
 - Class: A
 - Takes: an operator's mistake, a takeover and two failovers
-- Found by: a review
+- Found by: a review, and again by a later one (K11)
 - Tests: `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks`, `TestAHomeLedgerCannotRestartBothNodesAtOnce`
 
 **How it would show.** This is item K7. The gap of `standby_claims` has no room for a time in which neither node claims, together with two failovers at their bounds. There were two ways to such a time. No loss has been seen.

@@ -34,6 +34,6 @@ Turning surplus escrows away as they arrive would have a restarted wallet turn a
 A wallet with over 32,768 undecided acceptances goes without the fast path. An `Answer` with no tag has gained a meaning, and no record changed.
 
 **What is left.** Offers that are on their way when a wallet fills, or whose sender ignores its warning, are locked all the same. Up to 40,960 of those can be accepted at a time, and no more are confirmed.
-A member that is far behind the others' log can still fill a wallet's room. On a disk so small that its ration is less than what wallets confirmed just before it began, the second ration can run out too.
+A member that is far behind the others' log can still fill a wallet's room. On a disk so small that its ration is less than what wallets confirmed just before it began, the second ration can run out too. Those are [bug 5021](5021-a-lagging-or-full-notary-drops-acceptances.md).
 
 **Why it was missed.** Tests of the room were of attackers, and one pinned 32,768. The simulator, `lab/life` and `lab/check` keep far fewer payments open. The audit does report a timely acceptance that is unpaid, but no workload had so many accepted at one wallet while the log stood still.

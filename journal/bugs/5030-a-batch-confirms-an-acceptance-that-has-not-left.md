@@ -18,6 +18,6 @@
 
 **Cost.** A batch with answers returns up to one beat later, and later still if some of them wait for their turn. The other answers in it leave as soon as before. We did not measure its effect on a client's rate.
 
-**What remains.** A message that is with a link which has yet to be made dies with the process, as does one that its reader drops when the link ends. Its row then serves only a wallet that is back by the deadline.
+**What remains.** A message that is with a link which has yet to be made dies with the process, as does one that its reader drops when the link ends. Its row then serves only a wallet that is back by the deadline. That is [bug 5031](5031-an-answer-is-lost-with-its-link.md).
 
 **Why our checks missed it.** The simulator calls the core, and not the API. `lab/check` does not call an acceptance timely if its wallet then fails, and only a busy network has a beat.

@@ -25,7 +25,7 @@ The fix of [5010](5010-a-hung-leader-under-load-keeps-the-lead.md) was enough fo
 
 **The fix.** Time in a long sync is no longer forgiven, and such a sync counts for up to two thirds of the limit, so one stall still moves nothing. A sync is compared with the followers' of the same entries.
 A leader that hands over for its disk tells its heir to stand as soon as that has the log. Until it resigns, it holds back only its heartbeats.
-We turned down handing over at the first slow sync, since a single stall is common on a sound disk. So between 0.5 and 1.2 s the change takes longer than the published failover. Such a leader does commit meanwhile, once in each sync.
+We turned down handing over at the first slow sync, since a single stall is common on a sound disk. So between 0.5 and 1.2 s the change takes longer than the published failover. Such a leader does commit meanwhile, once in each sync. That is [bug 5101](5101-a-slow-leader-outlasts-the-failover.md).
 
 **Cost.** Two syncs of half a second in a row, which the followers do not share, now move the lead. A leader that hangs under a light load, beside near followers, is replaced about 0.1 s later than it was.
 

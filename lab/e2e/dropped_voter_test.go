@@ -1,0 +1,44 @@
+package e2e
+
+import (
+	"context"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/local"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/protocol"
+)
+
+// Two of the ledger's three voters are up throughout. A node may refuse the entry.
+func TestAnEntryThatDropsAVoterAndOneFaultDoNotStopTheLedger(test *testing.T) {
+	bugs.Open(test, 6400, bugs.Always)
+	t := newTerminal(test)
+	t.write("network.json", strings.Replace(expelledMemberNetwork, `"replicas": 1`, `"replicas": 3`, 1))
+	t.run("relay init network.json")
+	n := t.network()
+	t.check(n.Up(t.Context()))
+	wallet, err := n.Client("A")
+	t.check(err)
+	commit := func(account string) error {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		return wallet.SetAutoAccept(ctx, account, false)
+	}
+	n.Kill("A/1")
+	t.check(commit("A:1"))
+
+	draft, err := config.Safe(filepath.Join(n.Dir, local.SafeFolder)).Open("A", n.Directory.Signed.Firm("A").Entry)
+	t.check(err)
+	draft.Remove("A/2")
+	t.check(config.WriteJSON(filepath.Join(t.dir, "entry.json"), config.Entries{Format: config.Format, Directory: protocol.Directory{Entries: []protocol.Entry{draft.Sign()}}}))
+	t.run("relay directory add entry.json --directory relay-net/directory.json --identities relay-net/identities")
+	t.try("relay admin reload " + n.Path("A/0", local.ConfigFile))
+	time.Sleep(2 * time.Second) // The entry spreads.
+	if err := commit("A:2"); err != nil {
+		t.Errorf("the ledger has stopped: %v", err)
+	}
+}
