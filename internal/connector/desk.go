@@ -42,7 +42,7 @@ func (c *Connector) expirePrices() {
 	}
 }
 
-// Ask reads from a ledger.
+// Ask sends a ledger a request.
 func (c *Connector) Ask(now protocol.Instant, ledger string, request wire.Value, done func(*protocol.Reply)) {
 	c.ledgers.Of(ledger).DoFor(now, staff, request, done)
 }
@@ -56,6 +56,14 @@ func (c *Connector) Era(ledger string) (protocol.Era, protocol.Refusal) {
 		return protocol.Era{}, protocol.Unavailable
 	}
 	return c.ledgers.Of(ledger).Eras().Current(), protocol.OK
+}
+
+// Spare is the most that Transfer would move.
+func (c *Connector) Spare(ledger string) protocol.Amount {
+	if !c.tradesOn(ledger) {
+		return 0
+	}
+	return c.accounts[ledger].unpromised()
 }
 
 // Transfer moves money out of one of our accounts, unless payments that we have agreed to need it.

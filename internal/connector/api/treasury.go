@@ -50,7 +50,7 @@ func (s *server) quote(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	q, err := s.Treasury.Quote(ctx, p)
+	q, err := s.Treasury.Quote(ctx, p, own{s})
 	if err != nil {
 		return err
 	}
@@ -93,6 +93,14 @@ func (o own) Era(ctx context.Context, ledger string) (protocol.Era, error) {
 		return a.era, refusal(a.refusal, "%s", transferAdvice[a.refusal])
 	}
 	return a.era, nil
+}
+
+func (o own) Spare(ctx context.Context, ledger string) (protocol.Amount, error) {
+	spare, err := await(ctx, o.s, func(_ protocol.Instant, c *connector.Connector, done func(protocol.Amount)) { done(c.Spare(ledger)) })
+	if err != nil {
+		return 0, refusal(protocol.Unavailable, "%v", err)
+	}
+	return spare, nil
 }
 
 func (o own) Ask(ctx context.Context, ledger string, request wire.Value) (*protocol.Reply, error) {

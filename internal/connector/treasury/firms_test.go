@@ -43,6 +43,8 @@ type firms struct {
 	mu             sync.Mutex
 	money, waiting int64 // In the connector's own account, and in its treasury account.
 	history        []protocol.Escrow
+	marks          []protocol.Escrow
+	floor          protocol.Instant // The ledger refuses keys from before then.
 	restores       int
 	percent        int64
 	payments       map[string]client.Payment
@@ -154,11 +156,15 @@ func (f *firms) restore() {
 		f.lost[key] = p.Cost
 	}
 	clear(f.payments)
-	f.money, f.waiting, f.history, f.restores = capital, 0, nil, f.restores+1
+	f.money, f.waiting, f.history, f.marks, f.restores = capital, 0, nil, nil, f.restores+1
 }
 
 func (f *firms) Era(context.Context, string) (protocol.Era, error) {
 	return protocol.Era{ID: protocol.EraID{byte(f.restores + 1)}, Began: protocol.Instant(f.restores)}, nil
+}
+
+func (f *firms) Spare(context.Context, string) (protocol.Amount, error) {
+	return protocol.Amount(f.money), nil
 }
 
 func (f *firms) Pairs(context.Context) ([]protocol.Pair, error) {
@@ -172,7 +178,16 @@ func (f *firms) Ask(_ context.Context, _ string, request wire.Value) (*protocol.
 		end := min(h.From+1, uint64(len(f.history)))
 		return &protocol.Reply{Body: &protocol.Page{Escrows: f.history[h.From:end], Next: end, More: end < uint64(len(f.history))}}, nil
 	}
-	for _, e := range f.history {
+	if v, ok := request.(*protocol.Void); ok {
+		var mark protocol.Escrow
+		mark.Slot, mark.State = v.Slot, protocol.Voided
+		f.marks = append(f.marks, mark)
+		return &protocol.Reply{Body: &mark}, nil
+	}
+	if at := request.(*protocol.Find).Time; at != 0 && at < f.floor {
+		return &protocol.Reply{Refusal: protocol.TooOld}, nil
+	}
+	for _, e := range slices.Concat(f.history, f.marks) {
 		if e.Key == request.(*protocol.Find).Key {
 			return &protocol.Reply{Body: &e}, nil
 		}

@@ -10,8 +10,8 @@ import (
 	"example.com/relay/protocol"
 )
 
-// A payout is one call's. It is refused only once the wallet has said that its key is free, and the ledger that nothing
-// was brought for it, so that no earlier order can be on its way. Until then every failure is in doubt.
+// A payout is one call's. It is refused only once the wallet has said that its key is free, and the ledger that no order
+// was sent for it, so that none can be on its way. Until then every failure is in doubt.
 type payout struct {
 	client.Payout
 	keeper *Keeper
@@ -70,8 +70,8 @@ func (k *Keeper) checkReceiver(ctx context.Context, address string) error {
 	return nil
 }
 
-// Quote prices a payout.
-func (k *Keeper) Quote(ctx context.Context, p client.Payout) (client.Quote, error) {
+// Quote prices a payout, and refuses a price that Pay would.
+func (k *Keeper) Quote(ctx context.Context, p client.Payout, own Own) (client.Quote, error) {
 	wallet, err := k.walletOf(p.From)
 	o, wrong := k.orderOf(&p)
 	if err = cmp.Or(err, wrong); err == nil {
@@ -81,6 +81,9 @@ func (k *Keeper) Quote(ctx context.Context, p client.Payout) (client.Quote, erro
 		return client.Quote{}, err
 	}
 	q, err := wallet.Quote(ctx, o)
+	if err == nil && p.MaxCost|p.Send == 0 {
+		_, err = (&payout{Payout: p, keeper: k, own: own}).bound(ctx, q)
+	}
 	return q, explain(p.From, err)
 }
 
@@ -169,7 +172,7 @@ func (p *payout) bringAgain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return f.bring(ctx, allowed)
+	return f.bringBack(ctx, allowed)
 }
 
 // order is for a key that the wallet has called free.
@@ -181,10 +184,16 @@ func (p *payout) order(ctx context.Context) (none client.Payment, _ error) {
 		return none, p.inDoubt(err)
 	}
 	o, err := p.prepare(ctx, f)
-	if err != nil && f.first != nil {
+	if err != nil && f.ordered {
 		return none, p.inDoubt(err)
 	} else if err != nil {
 		return none, explain(p.From, err)
+	}
+	if err := p.checkBrought(ctx, f, cmp.Or(o.Send, o.MaxCost)); err != nil {
+		return none, p.inDoubt(err)
+	}
+	if err := f.markOrdered(ctx); err != nil {
+		return none, p.inDoubt(err)
 	}
 	payment, err := p.wallet.Pay(ctx, o)
 	if refused(err, protocol.KeyReused) { // An earlier try may have got there first, with another quote.
@@ -200,11 +209,8 @@ func (p *payout) order(ctx context.Context) (none client.Payment, _ error) {
 
 // prepare gives the order its limit, and brings exactly that. What the treasury account has already may be another order's.
 func (p *payout) prepare(ctx context.Context, f *funding) (o client.Order, err error) {
-	if o = p.asked; f.first != nil && o.Send == 0 {
-		o.MaxCost = int64(f.first.Amount)
-	}
 	// The quote also refuses a bad order before any money has moved.
-	if f.first == nil || p.MaxCost|p.MinAmount == 0 {
+	if o = p.asked; !f.ordered || p.MaxCost|p.MinAmount == 0 {
 		if err := p.limit(ctx, &o); err != nil {
 			return o, err
 		}
@@ -213,6 +219,21 @@ func (p *payout) prepare(ctx context.Context, f *funding) (o client.Order, err e
 		return o, err
 	}
 	return o, f.bring(ctx, cmp.Or(o.Send, o.MaxCost))
+}
+
+// checkBrought holds an order back if a restored ledger has given its money to a lost payment, since it would then end for good.
+// We may not bring that money again, since a provider can make up a lost payment. The repeat of a true one makes it good.
+func (p *payout) checkBrought(ctx context.Context, f *funding, amount int64) error {
+	if !f.era.Restored() {
+		return nil
+	}
+	found, err := p.wallet.Account(ctx, p.asked.Sender)
+	if err != nil || found.Available >= amount {
+		return err
+	}
+	p.keeper.setOwed(p.From, p.Key, true)
+	return refuse(protocol.Unavailable, "%s was restored, and may have given this payout's money to one that it had lost. Repeat your earlier payouts, "+
+		"or transfer the %d that it lacks to %s, and then repeat this one", p.From, amount-max(found.Available, 0), p.asked.Sender)
 }
 
 // limit lets an order that has none be a hundredth worse than its quote, to go round a connector that refuses.
@@ -225,15 +246,20 @@ func (p *payout) limit(ctx context.Context, o *client.Order) error {
 		o.MinAmount = cmp.Or(o.MinAmount, max(q.Amount-q.Amount/100, 1))
 		return nil
 	}
+	o.MaxCost, err = p.bound(ctx, q)
+	return err
+}
+
+// bound is the limit of a payout whose caller has given none.
+func (p *payout) bound(ctx context.Context, q client.Quote) (int64, error) {
 	allowed, err := p.allowed(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if q.Cost > allowed || q.Cost <= 0 {
-		return refuse(protocol.TooExpensive, "the quote is %d, and by the connector's own price the payout should cost at most %d: give max_cost to allow more", q.Cost, allowed)
+		return 0, refuse(protocol.TooExpensive, "the quote is %d, and by the connector's own price the payout should cost at most %d: give max_cost to allow more", q.Cost, allowed)
 	}
-	o.MaxCost = min(q.Cost+q.Cost/100, cmp.Or(o.MaxCost, allowed))
-	return nil
+	return min(q.Cost+q.Cost/100, allowed), nil
 }
 
 // allowed is the most that a payout may put in the provider's hands. If its caller has not said, that is a tenth more than its worth to us.

@@ -52,7 +52,7 @@ type account struct {
 	reach   reach
 	wallet  *client.Client
 	trouble string
-	// owed has the keys that a restored ledger may be waiting to put back, and when each was last asked for.
+	// owed has the keys that a restored ledger may be waiting to put back or has left short, and when each was last asked for.
 	owed map[string]time.Time
 }
 

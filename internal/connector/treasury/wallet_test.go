@@ -77,7 +77,7 @@ func TestAProviderCannotAimTheTreasuryAtItsOwnMachine(t *testing.T) {
 	} {
 		f.settings.Principal().Address, f.settings.Network.Member("A/wallet").API = c.home, server.URL+c.path
 		f.settings.Connector.Treasury["A"] = config.Treasury{TokenFile: f.settings.Connector.Treasury["A"].TokenFile, Private: c.private}
-		_, err := f.Quote(t.Context(), client.Payout{From: "A", To: "B:1", Amount: 1})
+		_, err := f.Quote(t.Context(), client.Payout{From: "A", To: "B:1", Amount: 1}, f)
 		if called := calls.Swap(0) > 0; called != c.called || called != (err == nil) {
 			t.Errorf("%+v: it was called (%v), and the quote ends with %v", c, called, err)
 		}
