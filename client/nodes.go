@@ -29,6 +29,9 @@ type nodes struct {
 	all   []*node
 	plain *url.URL // One that is reached in the clear, if any is.
 
+	meeting sync.Once
+	met     chan struct{} // Closed once some node has said that it serves, or none has.
+
 	mu     sync.Mutex
 	active *tenure
 }
@@ -48,7 +51,7 @@ type tenure struct {
 }
 
 func newNodes(urls string) *nodes {
-	n := new(nodes)
+	n := &nodes{met: make(chan struct{})}
 	for text := range strings.SplitSeq(urls, ",") {
 		text = strings.TrimSuffix(strings.TrimSpace(text), "/")
 		n.all = append(n.all, &node{url: text, ready: make(chan struct{})})
@@ -83,6 +86,9 @@ func (c *Client) atActive(ctx context.Context, try func(context.Context, *tenure
 	if len(c.nodes.all) == 1 {
 		return try(ctx, c.nodes.active, false)
 	}
+	if changes {
+		c.meet(ctx)
+	}
 	var doubt error
 	var vouched *tenure // The last whose node has said that it serves.
 	for {
@@ -98,6 +104,34 @@ func (c *Client) atActive(ctx context.Context, try func(context.Context, *tenure
 			return err
 		}
 		vouched = c.nodes.current()
+	}
+}
+
+// meet has a new client find the node that serves before it changes anything. A try at the other would be in doubt, and would hide
+// any refusal from a program that makes a client for each call. A read that has succeeded proves nothing, since some are answered from memory.
+func (c *Client) meet(ctx context.Context) {
+	all := c.nodes
+	all.meeting.Do(func() {
+		met := sync.OnceFunc(func() { close(all.met) })
+		var asking sync.WaitGroup
+		for _, n := range all.all {
+			asking.Go(func() {
+				if c.serves(n.url) {
+					all.mu.Lock()
+					defer all.mu.Unlock()
+					all.served(n)
+					met()
+				}
+			})
+		}
+		go func() {
+			asking.Wait()
+			met()
+		}()
+	})
+	select {
+	case <-all.met:
+	case <-ctx.Done():
 	}
 }
 
@@ -153,16 +187,20 @@ func (c *Client) ask(n *node) {
 		serves := c.serves(n.url)
 		all.mu.Lock()
 		defer all.mu.Unlock()
-		if n.asking = false; !serves {
-			return
+		if n.asking = false; serves {
+			all.served(n)
 		}
-		if all.active.node != n {
-			defer all.active.end()
-			all.follow(n)
-		}
-		close(n.ready)
-		n.ready = make(chan struct{})
 	}()
+}
+
+// served takes a node's word that it serves. Its caller holds the lock.
+func (n *nodes) served(by *node) {
+	if n.active.node != by {
+		defer n.active.end()
+		n.follow(by)
+	}
+	close(by.ready)
+	by.ready = make(chan struct{})
 }
 
 func (c *Client) serves(url string) bool {

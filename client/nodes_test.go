@@ -16,6 +16,9 @@ import (
 func pair(t *testing.T, first, second http.HandlerFunc) *client.Client {
 	var called atomic.Bool
 	a := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/readyz" && !called.Load() {
+			return
+		}
 		_, _ = io.Copy(io.Discard, r.Body)
 		first(w, r)
 		called.Store(true)
@@ -75,6 +78,27 @@ func TestAStreamResumesAtTheNodeThatTakesOver(t *testing.T) {
 	for _, want := range []uint64{7, 71} {
 		if e, err := stream.Next(); err != nil || e.Cursor != want {
 			t.Fatalf("got the cursor %d (%v), and want %d", e.Cursor, err, want)
+		}
+	}
+}
+
+// Each command is a new client.
+func TestANewClientGetsARefusalThoughTheFirstNodeIsCutOff(t *testing.T) {
+	hanging := func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-t.Context().Done()
+	}
+	for name, cutOff := range map[string]http.HandlerFunc{"hangs": hanging, "waits": refusing(503, "unavailable")} {
+		first := httptest.NewServer(cutOff)
+		t.Cleanup(first.Close)
+		second := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/readyz" {
+				refusing(422, "frozen")(w, r)
+			}
+		}))
+		t.Cleanup(second.Close)
+		if _, err := client.New(first.URL+","+second.URL, "").Pay(t.Context(), client.Order{}); err == nil || client.ClassOf(err) != client.Final {
+			t.Errorf("while the first node %s, the answer is %v", name, err)
 		}
 	}
 }

@@ -36,6 +36,9 @@ func TestOnlyTheWalletsOwnRefusalSaysThatNothingWasDone(t *testing.T) {
 func TestARefusalAtTheOtherNodeSaysNothingOfATryThatWasUnavailable(t *testing.T) {
 	var tried atomic.Bool
 	first := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/readyz" && !tried.Load() {
+			return
+		}
 		tried.Store(true)
 		refusing(503, "unavailable")(w, r)
 	}))
