@@ -161,7 +161,11 @@ func (s *session) verify(text []byte, trustFile string, directories ...*config.D
 	if flaw := r.Verify(ledger.Wallet, verifier.Trust.Keys()); flaw != protocol.OK {
 		return refusal(flaw, "the receipt is NOT valid: %s", flaws[flaw])
 	}
-	stolen, checked := stolenKeys(&r, directories)
+	var entries []protocol.Entry
+	for _, d := range directories {
+		entries = append(entries, d.Signed.All().Entries...) // Those of expelled firms too.
+	}
+	stolen, checked := stolenKeys(&r, entries)
 	proven := !forgeable(&r, stolen)
 	result := map[string]any{"valid": proven, "id": r.Terms.ID(), "mode": r.Terms.Mode, "details": d}
 	if result["revocations_checked"] = checked; checked || len(stolen) > 0 {
@@ -227,25 +231,25 @@ func forgeable(r *protocol.Receipt, stolen []stolenKey) bool {
 }
 
 // stolenKeys looks at the signers of a receipt that has been verified.
-func stolenKeys(r *protocol.Receipt, directories []*config.Directory) (stolen []stolenKey, allListed bool) {
+func stolenKeys(r *protocol.Receipt, entries []protocol.Entry) (stolen []stolenKey, allListed bool) {
 	signers := []protocol.Member{{Identity: r.Grant.Identity, Key: r.Terms.Signer()}}
 	if r.Terms.Mode == protocol.Atomic {
 		for _, v := range r.Certificate.Seal.Votes {
 			signers = append(signers, r.Committee.Members[v.Member])
 		}
 	}
-	var entries []protocol.Entry
-	for _, d := range directories {
-		entries = append(entries, d.Signed.All().Entries...) // Those of expelled firms too.
-	}
 	stolen, allListed = []stolenKey{}, true
 	for i, m := range signers {
 		allListed = allListed && slices.ContainsFunc(entries, func(e protocol.Entry) bool { return e.Identity == m.Identity })
+		var found []stolenKey
 		for _, e := range entries {
 			key, ok := revocationOf(&e, m.Key.Key())
-			if key.notary = i > 0; ok && m.Identity == e.Identity && !slices.Contains(stolen, key) {
-				stolen = append(stolen, key)
+			if key.notary = i > 0; ok && m.Identity == e.Identity {
+				found = append(found, key)
 			}
+		}
+		if len(found) > 0 { // Directories of different ages may date one theft differently.
+			stolen = append(stolen, slices.MinFunc(found, func(a, b stolenKey) int { return cmp.Compare(a.Since, b.Since) }))
 		}
 	}
 	return stolen, allListed
@@ -261,7 +265,7 @@ func revocationOf(e *protocol.Entry, key protocol.Key) (_ stolenKey, ok bool) {
 	if len(e.Revocations) == 0 || listed || !directory.Full(e) {
 		return stolenKey{}, false
 	}
-	return stolenKey{Signer: e.Name, Revocation: protocol.Revocation{Key: key, Since: e.Revocations[0].Since}, Unlisted: true}, true
+	return stolenKey{Signer: e.Name, Revocation: protocol.Revocation{Key: key, Since: directory.FirstTheft(e.Revocations)}, Unlisted: true}, true
 }
 
 // signers names the notaries in the certificate of a receipt that has been verified.

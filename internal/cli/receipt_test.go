@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/relay/internal/directory"
 	"example.com/relay/protocol"
 )
 
@@ -38,5 +39,47 @@ func TestOnlyAnHonestNotaryDatesAReceiptBeforeATheft(t *testing.T) {
 		if forgeable(r, c.stolen) != c.want {
 			t.Errorf("%+v", c)
 		}
+	}
+}
+
+func TestATheftIsDatedByTheEarliestWordOfIt(t *testing.T) {
+	const first = protocol.Instant(1000)
+	corrected, many := []protocol.Instant{first + 1, first}, append([]protocol.Instant{first}, slices.Repeat([]protocol.Instant{first + 1}, 70)...)
+	for _, thefts := range [][]protocol.Instant{corrected, many} { // The entry has no room for the revocations of many.
+		var file []protocol.PrivateKey
+		next := func() protocol.PrivateKey {
+			file = append(file, protocol.KeyFromSeed([32]byte{byte(len(file)), 1}))
+			return file[len(file)-1]
+		}
+		d := directory.Edit(protocol.Entry{Name: "W", Role: protocol.WalletRole}, protocol.KeyFromSeed([32]byte{}))
+		d.Add(protocol.Node{Name: "W"}, next())
+		for range 20 {
+			d.Change("W", next(), 1, 0)
+			d.Sign()
+		}
+		for _, since := range thefts {
+			d.RevokeFile(file, since)
+			d.Replace("W", next(), since)
+			d.Sign()
+		}
+		for i, key := range file[:21] {
+			if got, ok := revocationOf(&d.Entry, key.Public().Key()); !ok || got.Since != first {
+				t.Errorf("after %d thefts, key %d counts as stolen since %d: %v", len(thefts), i, got.Since, ok)
+			}
+		}
+	}
+}
+
+func TestANotaryThatTwoDirectoriesRevokeCountsOnce(t *testing.T) {
+	identity, key := protocol.KeyFromSeed([32]byte{1}).Public(), protocol.KeyFromSeed([32]byte{2}).Public()
+	r := &protocol.Receipt{Terms: protocol.Terms{Mode: protocol.Atomic}, Committee: &protocol.Committee{Members: make([]protocol.Member, 4)}}
+	r.Committee.Members[0] = protocol.Member{Identity: identity, Key: key}
+	r.Certificate = &protocol.Certificate{Seal: protocol.Seal{Votes: []protocol.Vote{{Member: 0}}}}
+	var entries []protocol.Entry
+	for _, since := range []protocol.Instant{200, 100} {
+		entries = append(entries, protocol.Entry{Identity: identity, Revocations: []protocol.Revocation{{Key: key.Key(), Since: since}}})
+	}
+	if stolen, _ := stolenKeys(r, entries); len(stolen) != 1 || stolen[0].Since != 100 || forgeable(r, stolen) {
+		t.Errorf("one stolen notary of four is taken for %+v", stolen)
 	}
 }

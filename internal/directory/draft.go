@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -109,10 +110,19 @@ func (d *Draft) Revoke(key protocol.Key, since protocol.Instant) {
 
 // RevokeFile revokes the keys in a node's file, which are the oldest first, as far back as an entry's grants go.
 // A ledger's entry lists only the latest, and one that was made from an old copy could list any.
+// Older keys that are revoked already take the time too, since it may correct an earlier guess.
 func (d *Draft) RevokeFile(keys []protocol.PrivateKey, since protocol.Instant) {
-	for _, key := range keys[max(len(keys)-maxGrants/2, 0):] {
-		d.Revoke(key.Public().Key(), since)
+	for i, private := range keys {
+		key := private.Public().Key()
+		if i >= len(keys)-maxGrants/2 || slices.ContainsFunc(d.Revocations, func(r protocol.Revocation) bool { return r.Key == key }) {
+			d.Revoke(key, since)
+		}
 	}
+}
+
+// FirstTheft is the earliest time in some revocations, of which there must be one.
+func FirstTheft(all []protocol.Revocation) protocol.Instant {
+	return slices.MinFunc(all, func(a, b protocol.Revocation) int { return cmp.Compare(a.Since, b.Since) }).Since
 }
 
 func (d *Draft) grant(node string, key protocol.PrivateKey, from protocol.Instant) {
@@ -133,6 +143,9 @@ func Full(e *protocol.Entry) bool { return len(e.Grants) >= maxGrants }
 func (d *Draft) Sign() protocol.Entry {
 	d.Serial++
 	keys := SigningKeys(&d.Entry)
+	if over := len(d.Revocations) - maxRevocations; over > 0 { // The keys that are left out must not seem to have been stolen later than they were.
+		d.Revocations[over].Since = FirstTheft(d.Revocations[:over+1])
+	}
 	d.Grants, d.Revocations = d.Grants[max(len(d.Grants)-maxGrants, 0):], d.Revocations[max(len(d.Revocations)-maxRevocations, 0):]
 	d.rewriteNotes()
 	if d.Role == protocol.WalletRole && len(keys) > 0 && !d.Granted(protocol.Signing, keys[0].Key()) {

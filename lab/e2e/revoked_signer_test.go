@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/relay/lab/testkit/slow"
+	"example.com/relay/protocol"
 )
 
 const revokedSignerNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 4000, "skew_ms": 50, "down_ms": 0},
@@ -35,6 +38,12 @@ func TestVerifyWarnsOfARevokedSigner(test *testing.T) {
 	if output, status := t.try("relay verify paid.json"); status != 0 || strings.Contains(output, "revoked") {
 		t.Errorf("none of its signers' keys was stolen: %s", output)
 	}
+	var early protocol.Receipt
+	t.check(json.Unmarshal([]byte(t.run("cat paid.json")), &early))
+	time.Sleep(time.Until(early.Terms.Deadline.Time().Add(time.Second))) // Its notary dates it before a theft that comes after its deadline.
+	change("B.wallet", "--stolen 1ms")
+	t.run("relay verify paid.json", "Valid.", "B/wallet has revoked")
+	t.run("relay verify paid.json --json", `"valid": true`, `"signer": "B/wallet"`)
 	change("B.wallet", "--stolen 24h")
 	t.expect(1, "relay verify paid.json", "NOT proven.", "B/wallet has revoked")
 	change("N0", "--stolen 24h")
