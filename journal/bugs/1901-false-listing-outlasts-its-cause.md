@@ -12,4 +12,4 @@
 
 **The fix.** A peer whose listing is under a revoked key, or is dated over 5 s ahead, is woken and speaks for itself. So a wallet whose own clock is that far behind links to more peers.
 
-**What remains.** Once a wrong date has passed, a hostile wallet can show that listing again, and it stands until its lister issues another or is woken. That was not tested.
+**What remains.** Once a wrong date has passed, a hostile wallet can show that listing again, and it stands until its lister issues another or is woken. That is [6340](6340-a-replayed-listing-hides-a-cheap-connector.md).

@@ -17,6 +17,6 @@ The same mistake was in four more places. The client returned the second node's 
 
 We turned down calling every unlisted code unknown. Other firms and later releases may give new names, which the API says to take for a plain no, and only we answer those with 422.
 
-**Cost.** A Go client that reaches a waiting node first is told `unavailable` once, in place of the active node's refusal. A book now gives `busy` as 429 and `disk_full` as 503. A proxy that forges one of our codes under its own status is still believed.
+**Cost.** A call that meets a takeover is told `unavailable`, in place of the active node's refusal. For commands that was every call, until [7066](7066-commands-get-no-refusal-while-a-node-is-cut-off.md). A book now gives `busy` as 429 and `disk_full` as 503. A proxy that forges one of our codes under its own status is still believed.
 
 **Why it was missed.** The simulator has no HTTP. `lab/life` and `lab/check` lose answers by breaking connections, and choose their own keys. The audit sees two good payments.
