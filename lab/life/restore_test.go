@@ -233,7 +233,10 @@ func (p *provider) lookBack() {
 	p.settleBreaks()
 }
 
-type aBreak struct{ ID, Kind, Payment, Payer, Payee string }
+type aBreak struct {
+	ID, Kind, Payment, Payer, Payee, Cause string
+	Other                                  string `json:"other_ledger"`
+}
 
 func inDoubt(b aBreak) bool { return b.Kind == "in_doubt" }
 
@@ -274,6 +277,7 @@ func (p *provider) listedInDoubt(m *move) bool {
 }
 
 // settleBreaks leaves those that are blocked to mend themselves, since every payer has been given its money again.
+// A frozen payer's does not, so it settles that by name once a second member has reported it, as the guide says.
 func (p *provider) settleBreaks() {
 	p.awaitBreaks("settling the breaks", func(r breaks) bool {
 		if !r.Finished || len(r.Wallets) > 0 {
@@ -283,6 +287,10 @@ func (p *provider) settleBreaks() {
 			switch b.Kind {
 			case "unpaid", "stranded", "undelivered":
 				_, _ = p.relay("ledger settle %s %s", p.ledger, b.ID)
+			case "blocked":
+				if b.Cause == "frozen" && b.Other != "" {
+					_, _ = p.relay("ledger settle %s %s", p.ledger, b.ID)
+				}
 			case "surplus":
 				_, _ = p.relay("ledger settle %s %s --dismiss", p.ledger, b.ID)
 			}
