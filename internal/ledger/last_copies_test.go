@@ -101,3 +101,35 @@ func TestAFetchDoesNotWaitForPeersThatHaveBeenRemoved(t *testing.T) {
 	}
 	c.await("the rest", 15*time.Second, func() bool { return !fetching.replica.Status().ArchiveLacks })
 }
+
+// The guide has an operator remove that file for the volumes that were moved away. Later ones are still with the peers.
+func TestRemovingTheListOfWhatIsLackingWaivesNothingThatIsBeingFetched(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		c := forgetful(t, 3, 0).up()
+		c.payOverTime(5)
+		c.forget()
+		c.moveVolumes(c.replicas...)
+		c.payOverTime(60)
+		c.forget()
+		c.apart = 40 * ms
+		other, fetching := c.replicas[0], c.replicas[2]
+		c.wipe(fetching)
+		c.await("its first volume", 10*time.Second, func() bool { return len(fetching.volumes()) > 0 })
+		if restarts {
+			c.kill(fetching)
+		}
+		must(t, fetching.disk.Remove("/data/archive/.lacks"))
+		c.up().pass(time.Second)
+		if has, all := len(fetching.volumes()), len(other.volumes()); c.mayStop(other) == nil || has >= all {
+			t.Errorf("restarts %v: it has %d volumes of %d, and another that asks whether it may stop is told: %v", restarts, has, all, c.mayStop(other))
+			continue
+		}
+		c.pass(30 * time.Second)
+		must(t, fetching.disk.Remove("/data/archive/.lacks"))
+		c.pass(5 * time.Second)
+		if has, all := len(fetching.volumes()), len(other.volumes()); c.mayStop(other) != nil || has < all {
+			t.Errorf("restarts %v: in the end it has %d volumes of %d, and the other is told: %v", restarts, has, all, c.mayStop(other))
+		}
+	}
+}

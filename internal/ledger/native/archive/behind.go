@@ -23,7 +23,7 @@ func (m Move) StoreBehind(v View) error {
 	}
 	var through uint64
 	if len(had) > 1 && had[1] == historyLine(v.Eras) {
-		through = clip(had[0].Last, v.Eras)
+		through, lacks = clip(had[0].Last, v.Eras), append(lacks, without(had[2:], lacks)...)
 	}
 	lacks = v.behind(append(lacks, span{through, v.From}))
 

@@ -51,13 +51,17 @@ type fetch struct {
 	skip   []string // Its volumes that were of no use.
 	offer  *Lent    // The first piece of the volume that it last lent.
 	want   Want
-	waited int // In ticks.
+	waited int  // In ticks.
+	broken bool // The last that a peer sent was a piece, so it may have more.
 }
 
 // askPeer asks the present one. With none left, the keeper rests.
 func (k *Keeper) askPeer(at segment.Place) {
 	f := &k.fetch
 	if len(f.peers) == 0 {
+		if !f.broken {
+			k.unlent = k.lacks
+		}
 		if k.missed, k.stage = nil, idle; !k.Lacking() {
 			return // Those have been moved away from every replica.
 		}
@@ -111,9 +115,11 @@ func (k *Keeper) hearLent(m *Lent) {
 		return
 	}
 	if p.Volume == "" || first && p.Volume == k.fetched || slices.Contains(k.fetch.skip, p.Volume) {
+		k.fetch.broken = false
 		k.nextPeer()
 		return
 	}
+	k.fetch.broken = true
 	if k.stage, k.busy = working, 0; first {
 		k.fetch.offer = m
 	}
@@ -148,7 +154,7 @@ func (k *Keeper) hearStored(m stored) {
 	case m.next.Volume != "":
 		k.askPeer(m.next)
 	default:
-		k.fetched = k.fetch.offer.Piece.Volume
+		k.fetched, k.unlent = k.fetch.offer.Piece.Volume, nil
 		if i := slices.Index(k.damaged[:k.accounted], k.fetched); i >= 0 { // That has been set aside.
 			k.damaged, k.accounted = slices.Delete(k.damaged, i, i+1), k.accounted-1
 		}

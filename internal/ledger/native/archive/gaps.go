@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 // restored, never had some. Two hidden files in the archive tell the one from the other.
 const (
 	// throughFile has the cursor up to which all has once been here, or else is in lacksFile. Its second line is the first era of the history that it speaks of.
+	// Any more lines are those spans of lacksFile that a peer may yet lend. To remove that file does not waive them.
 	throughFile = ".through"
 	// lacksFile has a line for each span that has never been here. An operator who has those elsewhere removes it.
 	lacksFile = ".lacks"
@@ -75,8 +77,9 @@ func (s span) meets(spans []span) bool {
 
 func (s span) empty() bool { return s.Last <= s.After }
 
-// account brings those files up to date, in a job, and returns what is lacking. It is given the damaged volumes, those of them that were newly found, and the unproven.
-func (k *Keeper) account(v *View, damaged, found []string, suspects []suspect) (lacks []span, _ error) {
+// account brings those files up to date, in a job, and returns what is lacking. It is given the damaged volumes, those of them that were newly found, the unproven,
+// and the spans that no peer had to lend.
+func (k *Keeper) account(v *View, damaged, found []string, suspects []suspect, unlent []span) (lacks []span, _ error) {
 	had, errHad := k.readSpans(throughFile)
 	lacked, err := k.readSpans(lacksFile)
 	if err := errors.Join(errHad, err); err != nil {
@@ -87,6 +90,9 @@ func (k *Keeper) account(v *View, damaged, found []string, suspects []suspect) (
 	var through uint64
 	if lacks = slices.Clone(lacked); ours {
 		through = clip(had[0].Last, v.Eras)
+		if len(lacks) == 0 && len(had) > 2 {
+			lacks = without(had[2:], unlent)
+		}
 	}
 	if through < v.From {
 		lacks = append(lacks, span{through, v.From})
@@ -116,7 +122,18 @@ func (k *Keeper) account(v *View, damaged, found []string, suspects []suspect) (
 	if err := k.writeSpans(lacksFile, lacked, lacks); err != nil {
 		return lacks, err
 	}
-	return lacks, k.writeSpans(throughFile, had, []span{{0, max(through, v.From, v.Log.Archived())}, historyLine(v.Eras)})
+	lines := []span{{0, max(through, v.From, v.Log.Archived())}, historyLine(v.Eras)}
+	return lacks, k.writeSpans(throughFile, had, append(lines, without(lacks, unlent)...))
+}
+
+// without returns the parts of some spans that are in none of the others.
+func without(spans, others []span) []span {
+	var volumes []segment.Volume
+	for _, s := range others {
+		volumes = append(volumes, segment.Volume{After: s.After, Last: s.Last})
+	}
+	slices.SortFunc(volumes, func(a, b segment.Volume) int { return cmp.Compare(a.After, b.After) })
+	return uncovered(spans, volumes)
 }
 
 // uncovered returns the parts of some spans that no volume has.

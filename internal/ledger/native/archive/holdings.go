@@ -1,10 +1,8 @@
 package archive
 
 import (
-	"cmp"
 	"slices"
 
-	"example.com/relay/internal/storage/segment"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -31,12 +29,9 @@ func (k *Keeper) Holdings(poll protocol.Hash) *Holdings {
 
 // Covers reports whether this archive surely has all that another may have. If that is nil, it may have everything.
 func (m *Holdings) Covers(other *Holdings) bool {
-	var neither []segment.Volume
+	var neither []span
 	if other != nil {
-		for _, s := range other.Lacks {
-			neither = append(neither, segment.Volume{After: s.After, Last: s.Last})
-		}
+		neither = other.Lacks
 	}
-	slices.SortFunc(neither, func(a, b segment.Volume) int { return cmp.Compare(a.After, b.After) })
-	return len(uncovered(append(slices.Clip(m.Lacks), m.Unknown), neither)) == 0
+	return len(without(append(slices.Clip(m.Lacks), m.Unknown), neither)) == 0
 }

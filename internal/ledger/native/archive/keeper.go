@@ -91,6 +91,7 @@ type Keeper struct {
 	now, tended Progress
 	fault       error
 	lacks       []span
+	unlent      []span   // What it lacked when the peers last had no more to lend. Only that can an operator waive.
 	through     uint64   // The cursor up to which lacks is known to be complete.
 	missed      []span   // Cursors that reads have needed, and found no volume for. The peers are asked for those once, with no alarm.
 	missedFor   int      // In ticks. A volume may be away for only a moment.
@@ -221,7 +222,7 @@ func (k *Keeper) tend() {
 	if k.stage, k.busy, p.From = working, 0, v.From; !k.shedDue() {
 		p.ShedBefore = shed
 	}
-	damaged, missed, lacked := slices.Clone(k.damaged), slices.Clone(k.missed), k.lacks
+	damaged, missed, lacked, unlent := slices.Clone(k.damaged), slices.Clone(k.missed), k.lacks, k.unlent
 	found, follow := damaged[k.accounted:], len(k.fetch.peers) == 0 // Not after each volume that is fetched.
 	k.accounted, damaged = len(damaged), slices.Concat(damaged, k.shipping.bad)
 	k.Out.Do(func() (any, error) {
@@ -243,7 +244,7 @@ func (k *Keeper) tend() {
 		}
 		suspects, unsurveyed := k.survey(&v, slices.Concat(lacked, missed), follow)
 		var err error
-		if m.lacks, err = k.account(&v, damaged, found, suspects); err == nil && unsurveyed == nil {
+		if m.lacks, err = k.account(&v, damaged, found, suspects, unlent); err == nil && unsurveyed == nil {
 			m.through = max(v.From, v.Log.Archived())
 			m.unproven, err = k.listUnproven(&v, suspects, m.lacks)
 		}
