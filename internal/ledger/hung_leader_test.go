@@ -96,3 +96,21 @@ func TestALeaderThatAloneGetsItsAcknowledgementsLateHandsOver(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderWithASlowDiskHandsOverSoonAfterAPlannedRestart(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{100 * ms, 900 * ms} {
+		c := newCluster(t, 3, 0).up()
+		c.steady(time.Second)
+		old := c.leader()
+		old.replica.group.Stop()
+		c.await("its heir", 500*ms, func() bool { return c.leader() != nil && c.leader() != old })
+		c.kill(old)
+		c.up().steady(2 * time.Second)
+		heir := c.leader()
+		heir.slowDisk = delay
+		if c.steady(3 * time.Second); c.leader() == heir {
+			t.Errorf("with syncs of %v, it still leads after 3 s", delay)
+		}
+	}
+}

@@ -29,5 +29,6 @@ We turned down two options. To stop running ahead would bound a ledger's rate by
 So the bound still has one condition: a leader always has the published `commit`, or 500 ms, and twice what its followers' disks took. Where that is more than the failover, no successor could commit in time either.
 
 **Cost.** A leader whose disk alone stalls is replaced sooner: after 1.3 s on a busy machine, where it had up to 1.5 s, and after 0.9 s if its followers are 100 ms away. No message has changed.
+Among distant disks that keep stalling, the lead therefore goes round, which is [7013](7013-the-lead-goes-round-among-distant-disks-that-stall.md).
 
 **Why our checks missed it.** The test of 21 hung a leader with one transfer, among replicas that were 1 ms apart. The fault needs a hang, full entries and a long line together. The simulator, `lab/life` and `lab/check` do not time a failover against the published one, and the audit sees only a loss.

@@ -20,6 +20,7 @@ type handover struct {
 	heir     *peer  // Nil unless this replica leads, and is handing over.
 	handedAt uint64 // The end of the log when it last began to.
 	handTick int    // When it may next try.
+	outpaced bool   // It last began to because it was slow.
 	hasty    bool   // Its disk is slow, and its heir has yet to be told to stand.
 }
 
@@ -53,15 +54,16 @@ func (g *Group) handOver(among roster.Roster) {
 		}
 	}
 	if heir != nil {
-		g.handTo(heir)
+		g.handTo(heir, false)
 	}
 }
 
 func (g *Group) mayHandOver() bool { return g.leading && g.heir == nil && g.ticks >= g.handTick }
 
-func (g *Group) handTo(heir *peer) {
+func (g *Group) handTo(heir *peer, outpaced bool) {
 	slog.Info("handing over the lead", "to", heir.name)
 	g.heir, g.handedAt, g.handTick, g.hasty = heir, g.Log.End().Index, g.ticks+handTicks, false
+	g.outpaced = outpaced
 	g.raft.TransferLeader(heir.id)
 	g.drainRaft()
 }

@@ -50,7 +50,7 @@ type laggard struct {
 
 	pulsedAt                protocol.Instant
 	inquiryTick, excuseTick int // When each ends.
-	// Until heirTick a replica that was handed the lead, or tried to hand it on, keeps it whatever its disk does, since all disks may be slow by turns.
+	// Until heirTick a replica that was handed the lead by a slow one, or tried to hand it on, keeps it whatever its disk does, since all disks may be slow by turns.
 	heirTick int
 }
 
@@ -180,7 +180,7 @@ func (g *Group) waste(d time.Duration, heir *peer, slow string, fit func(id uint
 	}
 	slog.Warn("this replica is much slower than a follower", "slow", slow)
 	g.wasted = 0
-	g.handTo(heir)
+	g.handTo(heir, true)
 	return true
 }
 
@@ -219,10 +219,13 @@ func (g *Group) hearPulse(p *peer, m *Pulse) {
 func (g *Group) timed(p *peer) bool { return p.trip > 0 && g.ticks-p.heardTick < inquiryTicks }
 
 // trip is how long it has lately taken to hear from a majority, or zero if that is not known.
-func (g *Group) trip() (least time.Duration) {
+func (g *Group) trip() time.Duration { return g.tripTo(g.backed) }
+
+// tripTo is the least round trip within which enough peers have lately answered, or zero.
+func (g *Group) tripTo(enough func(near func(*peer) bool) bool) (least time.Duration) {
 	for p := range g.members {
 		within := func(other *peer) bool { return g.timed(other) && other.trip <= p.trip }
-		if g.timed(p) && (least == 0 || p.trip < least) && g.backed(within) {
+		if g.timed(p) && (least == 0 || p.trip < least) && enough(within) {
 			least = p.trip
 		}
 	}

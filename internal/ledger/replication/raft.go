@@ -161,6 +161,8 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 	switch end := g.Log.End(); {
 	case kind == pb.MsgHeartbeat:
 		m.Clock, m.Demoted = g.read(g.agreed, g.now), !to.fed && !g.view.Counts(to.id)
+	case kind == pb.MsgTimeoutNow:
+		m.Reject = g.outpaced
 	case kind == pb.MsgAppResp && !m.Reject && end.Term == m.Term:
 		// Only this leader made that entry, so the whole log is its own. It need not send again what was copied.
 		m.At.Index = max(m.At.Index, end.Index)
@@ -273,7 +275,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 		return
 	case kind == pb.MsgTimeoutNow && !g.mayStand():
 		return
-	case kind == pb.MsgTimeoutNow:
+	case kind == pb.MsgTimeoutNow && m.Reject:
 		g.heirTick = g.ticks + excuseTicks
 	case kind == pb.MsgPreVote && !g.hearPreVote(from, m), kind == pb.MsgPreVoteResp && !m.Reject && !g.asking:
 		return

@@ -1,6 +1,10 @@
 package replication
 
-import "example.com/relay/protocol"
+import (
+	"time"
+
+	"example.com/relay/protocol"
+)
 
 // A leader commits only what is on its own disk. If that hangs, its followers still hear from it, so it must notice by itself.
 // It compares its sync with theirs of the same entries. What it has logged since is no evidence: under load they always lack some.
@@ -45,6 +49,15 @@ func (g *Group) outrunFor(ticks int) bool {
 	return g.leading && g.syncing && g.ticks-max(g.syncTick, g.ledTick) >= ticks && g.syncRace.behindTick < g.ticks
 }
 
+// electionTrip is the round trip to the farthest follower that is needed for a majority without this leader.
+// One so long that no election would fit in the failover is more likely that of a starved follower.
+func (g *Group) electionTrip() time.Duration {
+	without := g.tripTo(func(near func(*peer) bool) bool {
+		return g.view.Quorum(func(id uint64) bool { p := g.peer(id); return p != nil && near(p) })
+	})
+	return max(g.trip(), min(without, g.FailoverBound/electionTrips))
+}
+
 // stuckFor reports whether this leader's disk has for so long held up a ledger that would do better without it.
 // It allows twice what the followers' disks took besides, or evenly slow disks would unseat every leader.
 func (g *Group) stuckFor(ticks int) bool {
@@ -52,11 +65,11 @@ func (g *Group) stuckFor(ticks int) bool {
 	if !g.outrunFor(ticks) {
 		return false
 	}
-	theirs := g.syncRace.behindTick - max(g.syncRace.sentTick, g.ledTick) - int(g.trip()/TickEvery)
+	theirs := g.syncRace.behindTick - max(g.syncRace.sentTick, g.ledTick) - int(g.electionTrip()/TickEvery)
 	return g.outrunFor(ticks + 2*max(theirs, 0))
 }
 
 // outOfTime reports whether a stuck leader has left just enough of the published failover for an election, in which the first in turn may lose.
 func (g *Group) outOfTime() bool {
-	return g.stuckFor(0) && g.outrunFor(int((g.FailoverBound-electionTrips*g.trip())/TickEvery)-turnTicks)
+	return g.stuckFor(0) && g.outrunFor(int((g.FailoverBound-electionTrips*g.electionTrip())/TickEvery)-turnTicks)
 }
