@@ -13,6 +13,9 @@ import (
 // A Command is what the book carries out.
 type Command = flat.Command
 
+// Known are the IDs of its slots.
+type Known = flat.Known
+
 func (b *Book) deposed(c *Command) bool {
 	return c.Term != 0 && protocol.Fenced(c.Body) && c.Term != b.Rows.Term(c.Caller)
 }
@@ -113,7 +116,7 @@ func (b *Book) Apply(c *Command) Result {
 	return Result{Refusal: b.reconcile(c)}
 }
 
-// TurnAway answers a command for which there is no space, and changes nothing. A repeat is still told what was done.
+// TurnAway answers a command that is left out of the log, and changes nothing. A repeat is still told what was done.
 func (b *Book) TurnAway(c *Command) (r Result) {
 	if b.deposed(c) {
 		return Result{Refusal: protocol.Deposed}
@@ -138,6 +141,14 @@ func (b *Book) TurnAway(c *Command) (r Result) {
 		}
 	case *protocol.Void:
 		_, r = b.slot(c, m.Slot)
+	case *protocol.Claim:
+		if !b.Holds(m.Escrow) {
+			return Result{Refusal: b.claim(c, m)}
+		}
+	case *protocol.HandBack:
+		if !b.Holds(m.Escrow) {
+			return Result{Refusal: b.handBack(c, m)}
+		}
 	case *protocol.Administer:
 		if m.Payer != m.Account || b.Holders(m.Payer) != nil {
 			_, r = b.slot(c, m.Slot)
@@ -251,7 +262,12 @@ func (b *Book) void(c *Command, m *protocol.Void) Result {
 }
 
 func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
-	id := m.On(b.ledger)
+	var id protocol.EscrowID
+	if c.Known != nil {
+		id = c.Known.ID
+	} else {
+		id = m.On(b.ledger)
+	}
 	b.expectSlot(&id)
 	b.expectFunds(m.Payer)
 	b.expectFunds(m.Payee)
