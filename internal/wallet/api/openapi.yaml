@@ -1121,6 +1121,7 @@ components:
         - {const: deadline_passed, description: "The receiver did not sign in time, and was not paid."}
         - {const: expired, description: "The deadline passed before any money was locked."}
         # Of a bank's core.
+        - {const: originator_changed, description: "The provider changed its data about the sender after its core had agreed. Order it again with a new key."}
         - {const: no_originator, description: "The provider has no verified data about the sender, and requires it."}
         - {const: parties_too_long, description: "The order's parties and the provider's data about the sender have over 2,048 bytes together."}
         - {const: not_approved, description: "The sender's provider has not approved the payment."}

@@ -27,6 +27,9 @@ func text(s string) string { return strings.ReplaceAll(s, "\x00", "\ufffd") }
 type ticket struct {
 	Order *client.Order   `json:"order,omitempty"`
 	Offer *protocol.Probe `json:"offer,omitempty"`
+	// Identity is a digest of the provider's data about an order's sender. A core decides nothing about a reserve
+	// that it has seen, so one with other data must have another ticket, and be refused.
+	Identity string `json:"identity,omitempty"`
 	// The ledger cannot say these of an offer.
 	Sender string `json:"sender,omitempty"`
 	Memo   string `json:"memo,omitempty"`
@@ -50,9 +53,13 @@ func parseTicket(text string) (t ticket, ok bool) {
 func (d *Desk) reserve(a *wallet.Approval) banking.Call {
 	if o := a.Order; o != nil {
 		account, _ := d.Account(o.Sender)
+		t := ticket{Order: o}
+		if a.Originator != "" {
+			t.Identity = protocol.Digest("bank originator", &a.Originator).String()
+		}
 		return banking.Call{
 			Do: banking.Reserve, Account: account, ID: orderID(o.Sender, o.Key), Amount: max(o.MaxCost, o.Send),
-			Counterparty: o.Receiver, Memo: text(o.Memo), Key: text(o.Key), Ticket: ticket{Order: o}.String(),
+			Counterparty: o.Receiver, Memo: text(o.Memo), Key: text(o.Key), Ticket: t.String(),
 			Returns: o.Returns, Parties: client.Parties(a.Parties), Route: a.Route,
 		}
 	}

@@ -111,3 +111,24 @@ func TestATransferToAConnectorIsScreenedAndExported(t *testing.T) {
 		t.Errorf("%d has left, which is over the core's limit", swept)
 	}
 }
+
+func TestAReservationDoesNotCoverDataThatChangedBeforeARestart(t *testing.T) {
+	w := newWorld(t)
+	identify := func(name string) {
+		w.Check(w.Wallet("A").Identify(t.Context(), client.Originator{Account: "A:2541", Parties: client.Parties(`{"originator":{"name":"` + name + `"}}`)}))
+	}
+	w.a.unlisted.Store(true) // No sweep ends the order first.
+	identify("Amina")
+	w.Stop("AB")
+	o := order("rent", "A:2541", "B:811", 100)
+	o.Deadline = time.Now().Add(5 * time.Minute)
+	_, err := w.Wallet("A").Batch(t.Context(), client.Batch{Orders: []client.Order{o}})
+	w.Check(err)
+	w.Eventually("the reserve", func() bool { return w.a.Account("2541").Reserved > 0 })
+	identify("Trudy")
+	w.Stop("A/wallet")
+	w.Start("A/wallet")
+	w.Start("AB")
+	w.Ready()
+	w.end(o, "refused originator_changed")
+}

@@ -8,8 +8,9 @@ import (
 
 // Why a provider's policy refuses an order.
 const (
-	NoOriginator   protocol.Refusal = "no_originator"
-	PartiesTooLong protocol.Refusal = "parties_too_long"
+	NoOriginator      protocol.Refusal = "no_originator"
+	OriginatorChanged protocol.Refusal = "originator_changed"
+	PartiesTooLong    protocol.Refusal = "parties_too_long"
 )
 
 // reasonMark joins a core's own reason to its name, so that a failure keeps it wherever that is kept. No name has a space.

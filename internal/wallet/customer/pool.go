@@ -18,6 +18,7 @@ type Approval struct {
 	Parties string // With whatever the provider has attached.
 
 	// These are for an outgoing payment. One whose route has changed is only screened, since its money has been reserved already.
+	Originator string // The provider's own data about the sender. A reservation holds only for that.
 	Route      *banking.Route
 	OnlyScreen bool
 	// Explain, unless nil, is given the core's reason for a no, and its data about the sender, before Decide is called.

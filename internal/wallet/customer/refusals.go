@@ -97,6 +97,7 @@ var explanations = map[protocol.Refusal]string{
 	PossibleRepeat:              "the reason is lost, and may be that the receiver's bank had posted this order before a restore: ask the receiver before you pay again",
 	PoolShort:                   "the sender's bank has too little money in its pooled account",
 	protocol.NoRoute:            "no chain of connectors joins the two ledgers in this mode, among those that the provider and the connectors allow",
+	OriginatorChanged:           "the provider changed its data about the sender while the order waited, so order it again with a new key",
 	NoOriginator:                "the provider has no verified data about the sender, and sends no payment without it",
 	PartiesTooLong:              "the order's parties are too long to go with the provider's data about the sender: send at most 1,024 bytes",
 	protocol.BadAmount:          "the amount is too large: on every route it would cost more than one payment can move",

@@ -1,6 +1,8 @@
 package send
 
 import (
+	"cmp"
+
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/inquiry"
 	"example.com/relay/internal/wallet/market"
@@ -45,9 +47,16 @@ func (s *Sender) runCheck(p *payment) {
 		s.afterCheck(t, s.identify(p))
 	case p.check == checkIdentity:
 		s.afterCheck(t, s.identified(p))
+	case p.check == checkCore && p.reserved && s.home.Screens:
+		s.askCore(p, s.likelyRoute(p), true, func(why failure) { s.afterCheck(t, why) })
+	case p.check == checkCore && p.reserved: // Such a core decides only at an order's first reserve.
+		s.afterCheck(t, cmp.Or(s.identified(p), failure{customer.OriginatorChanged, s.config.Name}))
 	case p.check == checkCore && s.home.Vets(o.Sender):
-		era := s.home.Era()
+		era, resumed := s.home.Era(), p.keeping == kept
 		s.askCore(p, s.likelyRoute(p), false, func(why failure) {
+			if why.Refusal == protocol.KeyReused && resumed && s.identifies() { // An earlier process has reserved it, with other data.
+				why = failure{customer.OriginatorChanged, s.config.Name}
+			}
 			if why.Refusal == protocol.OK && s.home.InPool(o.Sender) && options.Returns == (protocol.PaymentID{}) {
 				p.cleared = era // What is reserved has not ended, so it needs no inquest.
 			}

@@ -1,11 +1,13 @@
 package send
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/relay/client/banking"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/notes"
 	"example.com/relay/internal/wallet/policy"
 	"example.com/relay/protocol"
 )
@@ -21,14 +23,21 @@ func (s *Sender) identifies() bool {
 // identify attaches what the rows have. The data is then in the order's note, so every attempt has the same, whichever process makes it.
 func (s *Sender) identify(p *payment) failure {
 	originator, withheld := policy.Originator(s.rows.Peek(), p.Order.Sender)
-	removed := originator == "" && p.originator != ""
+	private, _ := s.scribe.Private(&p.note)
 	switch p.originator = originator; {
-	case withheld, removed && s.policy.Policy().Requires:
+	case withheld:
 		return failure{customer.NoOriginator, s.config.Name}
-	case originator != "":
-		return s.attach(p, originator)
+	case private.Members == nil && originator == "":
+		return failure{}
+	case private.Members != nil && private.Parties.Salt == s.saltOf(p, private.Parties.Data): // It is up to date, and may have the core's data too.
+		return failure{}
 	}
-	return failure{}
+	return s.attach(p, originator)
+}
+
+// saltOf depends on what the rows had, so that a later process can tell whether a note's data is out of date.
+func (s *Sender) saltOf(p *payment, data string) protocol.Hash {
+	return s.config.Key.Secret("salt of attached party data", &p.Order.Sender, &p.Order.Key, new(data+p.originator))
 }
 
 // misidentified reports whether the provider's data about a sender, or its need for some, has changed since the order passed its checks.
@@ -51,7 +60,7 @@ func (s *Sender) identifyLate(p *payment) bool {
 	}
 	s.standDown(p)
 	s.park(p)
-	p.check, p.screened, p.screenedRoutes = checkSender, false, nil
+	p.check, p.screened, p.screenedRoutes, p.reserved = checkSender, false, nil, s.home.InPool(p.Order.Sender)
 	s.runCheck(p)
 	return true
 }
@@ -67,19 +76,26 @@ func (s *Sender) identified(p *payment) failure {
 	return failure{}
 }
 
+// attach replaces all that the provider had attached. With no originator, the order has just what its customer gave.
 func (s *Sender) attach(p *payment, originator string) failure {
 	private, whole := s.scribe.Private(&p.note)
 	if !whole {
 		return failure{} // It can make no attempt.
 	}
-	data, attachment, fits := policy.Attach(policy.Ordered(&private), originator)
+	data, fits := policy.Ordered(&private), true
+	if private = (notes.Private{Name: private.Name}); originator != "" {
+		data, private.Attachment, fits = policy.Attach(data, originator)
+	}
 	if !fits {
 		return failure{customer.PartiesTooLong, s.config.Name}
 	}
+	if data != "" {
+		private.Parties = &protocol.Parties{Salt: s.saltOf(p, data), Data: data}
+	}
 	deal := p.Dealt()
-	private.Attachment = attachment
-	private.Parties = &protocol.Parties{Salt: s.config.Key.Secret("salt of attached party data", &p.Order.Sender, &p.Order.Key, &data), Data: data}
-	deal.Clear, deal.Sealed = &private, s.scribe.SealPrivate(s.now, &p.Order, &private)
+	if deal.Clear, deal.Sealed = nil, nil; data != "" || private.Name != "" {
+		deal.Clear, deal.Sealed = &private, s.scribe.SealPrivate(s.now, &p.Order, &private)
+	}
 	p.Deal = &deal
 	return failure{}
 }
@@ -96,8 +112,8 @@ func (s *Sender) attachMore(p *payment, originator string) failure {
 }
 
 // askCore puts an order to its provider's core, with a route if that screens. done is not called if the payment has moved on.
-func (s *Sender) askCore(p *payment, route *banking.Route, again bool, done func(failure)) {
-	t, asked := p.ticket(), customer.Approval{Order: s.orders.AsOrdered(&p.note), Route: route, OnlyScreen: again}
+func (s *Sender) askCore(p *payment, route *banking.Route, onlyScreen bool, done func(failure)) {
+	t, asked := p.ticket(), customer.Approval{Order: s.orders.AsOrdered(&p.note), Originator: p.originator, Route: route, OnlyScreen: onlyScreen}
 	if private, _ := s.scribe.Private(&p.note); private.Parties != nil {
 		asked.Parties = private.Parties.Data
 	}
@@ -111,8 +127,10 @@ func (s *Sender) askCore(p *payment, route *banking.Route, again bool, done func
 		if refusal == protocol.OK && route != nil {
 			p.screenedRoutes = append(p.screenedRoutes, route)
 		}
-		if refusal == protocol.OK && originator != "" && !again {
-			why = s.attachMore(p, originator)
+		if refusal == protocol.OK && p.check == checkCore {
+			if p.vouched = cmp.Or(originator, p.vouched); p.vouched != "" {
+				why = s.attachMore(p, p.vouched)
+			}
 		}
 		done(why)
 	}

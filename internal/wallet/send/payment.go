@@ -51,6 +51,8 @@ type payment struct {
 	screened    bool           // Its receiver's wallet has agreed to a Confirm.
 
 	originator     string           // What the rows had of its sender when it was last identified.
+	vouched        string           // What its provider's core last gave about its sender.
+	reserved       bool             // The core had reserved it before its data changed.
 	screenedRoutes []*banking.Route // Those to which its provider's core has agreed.
 
 	// These count changes of slot, hops or terms, and entries into a stage, for tickets.
