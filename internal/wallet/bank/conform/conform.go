@@ -132,10 +132,25 @@ var rules = []struct {
 		t.want(committed, call)
 	}},
 	{"The calls of one request are carried out in order.", func(t *trial) {
-		t.want(reserved, t.call(banking.Reserve, "a", -10)) // So that the first is not left pending, and asked again after the rest.
-		got := t.do(t.call(banking.Reserve, "a", -10), t.call(banking.Commit, "a", -10), t.call(banking.Commit, "a", -10), t.call(banking.Reserve, "a", -10))
-		t.require(slices.Equal(got, []banking.Answer{reserved, committed, committed, committed}), "it answers %+v", got)
-		t.has(stake-10, 0)
+		inOrder := func(id string) (pending bool) {
+			reserve, commit := t.call(banking.Reserve, id, -10), t.call(banking.Commit, id, -10)
+			got, err := t.core.Do(t.ctx, []banking.Call{reserve, commit, commit, reserve}) // To ask again would change the order.
+			t.require(err == nil, "%w", err)
+			pending = id == "new" && err == nil && got[0].State == banking.Pending
+			want := []banking.Answer{reserved, committed, committed, committed}
+			if pending {
+				want[0] = got[0]
+			}
+			t.require(slices.Equal(got, want), "it answers %+v", got)
+			return pending
+		}
+		left := int64(stake - 10)
+		if inOrder("new") { // That does not show when the reserve was carried out, so we try one that has been decided.
+			t.want(reserved, t.call(banking.Reserve, "decided", -10))
+			inOrder("decided")
+			left -= 10
+		}
+		t.has(left, 0)
 	}},
 	{"Requests that come together neither post twice nor overdraw.", func(t *trial) {
 		t.together(func(int) banking.Call { return t.call(banking.Commit, "a", 10) })

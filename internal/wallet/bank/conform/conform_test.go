@@ -128,3 +128,31 @@ func TestACoreMayAnswerPendingBeforeItDecides(t *testing.T) {
 		t.Error(rules)
 	}
 }
+
+// A procrastinator puts off each new reserve to the end of its request.
+type procrastinator struct{ *banks.Memory }
+
+func (p procrastinator) Do(_ context.Context, calls []banking.Call) ([]banking.Answer, error) {
+	answers := make([]banking.Answer, len(calls))
+	p.With(func(r *books.Round) {
+		var later []int
+		for i, c := range calls {
+			if c.Do == banking.Reserve && r.Reservations[c.ID].State == "" {
+				later = append(later, i)
+			} else {
+				answers[i] = r.Do(c)
+			}
+		}
+		for _, i := range later {
+			answers[i] = r.Do(calls[i])
+		}
+	})
+	return answers, nil
+}
+
+func TestACoreThatPutsOffANewReserveBreaksTheRuleOfOrder(t *testing.T) {
+	core := procrastinator{banks.NewMemory(map[string]int64{"1": 500})}
+	if rules := broken(t, banking.Handler(core, secret)); !strings.Contains(rules, "carried out in order") {
+		t.Errorf("it finds only:\n%s", rules)
+	}
+}
