@@ -11,10 +11,12 @@ INSERT INTO book (format, record) VALUES (1, '{}');
 CREATE TABLE payments (
     name   text COLLATE "C" PRIMARY KEY,
     alias  text COLLATE "C",
+    paid   text COLLATE "C", -- The network's ID, if it is outgoing and settled.
     open   boolean NOT NULL,
     record json NOT NULL
 );
 CREATE INDEX aliases ON payments (alias) WHERE alias IS NOT NULL;
+CREATE INDEX paid_payments ON payments (paid) WHERE paid IS NOT NULL;
 CREATE INDEX open_payments ON payments (name) WHERE open;
 
 -- Where each of the wallet's IDs stands, also for good.

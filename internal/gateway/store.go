@@ -120,9 +120,9 @@ func (s *store) read(ctx context.Context, needs clearing.Needs, r *clearing.Roun
 		_, err := pgx.ForEachRow(rows, []any{&e.ID, &e.State, &e.Ticket, &e.Cursor}, func() error { r.Ends[e.ID] = e; return nil })
 		return err
 	})
-	batch.Queue(`SELECT record FROM payments WHERE name = ANY($1) UNION ALL
+	batch.Queue(`SELECT record FROM payments WHERE name = ANY($1) UNION ALL SELECT record FROM payments WHERE paid = ANY($4) UNION ALL
 		SELECT p.record FROM unnest($2::text[]) wanted, LATERAL (SELECT record FROM payments WHERE alias = wanted LIMIT $3) p`,
-		needs.Payments, needs.Aliases, clearing.MaxAliased).Query(func(rows pgx.Rows) error {
+		needs.Payments, needs.Aliases, clearing.MaxAliased, needs.Paid).Query(func(rows pgx.Rows) error {
 		all, err := pgx.CollectRows(rows, pgx.RowTo[clearing.Payment])
 		for i := range all {
 			r.Payments[all[i].Name] = &all[i]
@@ -134,12 +134,13 @@ func (s *store) read(ctx context.Context, needs clearing.Needs, r *clearing.Roun
 
 // write saves a round's rows in one transaction.
 func (s *store) write(ctx context.Context, r *clearing.Round) error {
-	var names, aliases, records, ids, states, tickets []string
+	var names, aliases, paid, records, ids, states, tickets []string
 	var open []bool
 	var cursors []uint64
 	for _, p := range r.Payments {
 		record, _ := json.Marshal(p) // Its times have been checked.
-		names, aliases, open, records = append(names, p.Name), append(aliases, p.Alias()), append(open, p.Open()), append(records, string(record))
+		names, aliases, paid = append(names, p.Name), append(aliases, p.Alias()), append(paid, p.Paid())
+		open, records = append(open, p.Open()), append(records, string(record))
 	}
 	for _, e := range r.Ends {
 		ids, states, tickets, cursors = append(ids, e.ID), append(states, string(e.State)), append(tickets, e.Ticket), append(cursors, e.Cursor)
@@ -147,9 +148,10 @@ func (s *store) write(ctx context.Context, r *clearing.Round) error {
 	var batch pgx.Batch
 	batch.Queue(`UPDATE book SET record = $1`, r.Book)
 	if names != nil {
-		batch.Queue(`INSERT INTO payments SELECT name, nullif(alias, ''), open, record::json
-			FROM unnest($1::text[], $2::text[], $3::boolean[], $4::text[]) n (name, alias, open, record)
-			ON CONFLICT (name) DO UPDATE SET alias = excluded.alias, open = excluded.open, record = excluded.record`, names, aliases, open, records)
+		batch.Queue(`INSERT INTO payments SELECT name, nullif(alias, ''), nullif(paid, ''), open, record::json
+			FROM unnest($1::text[], $2::text[], $3::text[], $4::boolean[], $5::text[]) n (name, alias, paid, open, record)
+			ON CONFLICT (name) DO UPDATE SET alias = excluded.alias, paid = excluded.paid, open = excluded.open, record = excluded.record`,
+			names, aliases, paid, open, records)
 	}
 	if ids != nil {
 		batch.Queue(`INSERT INTO ends SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bigint[])

@@ -110,6 +110,7 @@ func (t *term) round(steps []step) error {
 	for _, s := range steps {
 		needs.Ends, needs.Payments = append(needs.Ends, s.needs.Ends...), append(needs.Payments, s.needs.Payments...)
 		needs.Aliases = append(needs.Aliases, s.needs.Aliases...)
+		needs.Paid = append(needs.Paid, s.needs.Paid...)
 	}
 	r := &clearing.Round{Settings: t.Settings(), Book: t.book, Current: t.current, Full: len(t.open) >= maxOpen}
 	if err := t.store.read(t.ctx, needs, r); err != nil {

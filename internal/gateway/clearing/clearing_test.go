@@ -53,7 +53,7 @@ func (b *bench) row(name string) (p *Payment) {
 func (b *bench) step(needs Needs, do func()) {
 	b.Payments = map[string]*Payment{}
 	for name := range b.rows {
-		if p := b.row(name); slices.Contains(needs.Payments, name) || slices.Contains(needs.Aliases, p.Alias()) {
+		if p := b.row(name); slices.Contains(needs.Payments, name) || slices.Contains(needs.Aliases, p.Alias()) || slices.Contains(needs.Paid, p.Paid()) {
 			b.Payments[name] = p
 		}
 	}

@@ -18,10 +18,7 @@ func NeedsOf(calls []banking.Call) (n Needs) {
 		}
 		n.Ends, n.Payments = append(n.Ends, c.ID), append(n.Payments, nameOf(c))
 		if c.Returns != "" && c.Incoming {
-			n.Aliases = append(n.Aliases, paid(c.Returns))
-		}
-		if uetr := returnedUETR(c); uetr != "" { // What it sends back may be a return, which has no other alias.
-			n.Aliases = append(n.Aliases, returnsOf(uetr))
+			n.Paid = append(n.Paid, c.Returns)
 		}
 	}
 	return n
@@ -82,7 +79,8 @@ func (r *Round) reserve(c *banking.Call, was End) banking.Answer {
 		return banking.Answer{Refusal: banking.KeyReused}
 	case c.Ticket == "question" && c.Amount == banking.Unpayable:
 		return declined
-	case p == nil && returnedUETR(c) != "" && r.originalOf(c) == nil: // The original's commit is on its way, or the rows are a backup's.
+	case p == nil && c.Incoming && c.Returns != "" && r.originalOf(c) == nil && (!r.Current || hubsReturn(c)):
+		// The rows are a backup's, or the original's commit is on its way.
 		return banking.Answer{State: banking.Pending}
 	case c.Incoming && p == nil:
 		if p = r.offer(c); p == nil {

@@ -24,8 +24,10 @@ func (r *Round) offer(c *banking.Call) *Payment {
 	_ = decoder.Decode(&data) // The wallet has checked that it is an object, or nothing.
 
 	kind, body, shape, build := transferKind, "FIToFICstmrCdtTrf", iso.Transfer, r.transfer
-	if original := r.originalOf(c); original != nil {
-		kind, body, shape, p.Returns = returnKind, "PmtRtr", iso.Return, original.ID
+	if original := r.originalOf(c); original == nil {
+		p.Returns = "" // The hub never ordered what it sends back, and so is offered a transfer.
+	} else {
+		kind, body, shape = returnKind, "PmtRtr", iso.Return
 		build = func(c *banking.Call, p *Payment, data map[string]any) *iso.Element {
 			return r.giveBack(c, p, data, original)
 		}
@@ -66,22 +68,19 @@ func (r *Round) originalOf(c *banking.Call) *Payment {
 		return nil
 	}
 	for _, p := range r.Payments {
-		if p.ID == c.Returns && !p.Incoming && p.Status == Settled && p.UETR != "" && p.Account == c.Account && p.Counterparty == c.Counterparty {
+		if p.Paid() == c.Returns && p.UETR != "" && p.Account == c.Account && p.Counterparty == c.Counterparty {
 			return p
 		}
 	}
 	return nil
 }
 
-// returnedUETR is empty unless a call offers a return that another hub has made.
-func returnedUETR(c *banking.Call) string {
+// hubsReturn reports whether another hub has made the return that a call offers.
+func hubsReturn(c *banking.Call) bool {
 	var data struct {
 		Tx struct{ OrgnlUETR string } `json:"iso20022"`
 	}
-	if !c.Incoming || c.Returns == "" || json.Unmarshal([]byte(c.Parties), &data) != nil || !iso.UETR.Allows(data.Tx.OrgnlUETR) {
-		return ""
-	}
-	return data.Tx.OrgnlUETR
+	return json.Unmarshal([]byte(c.Parties), &data) == nil && iso.UETR.Allows(data.Tx.OrgnlUETR)
 }
 
 func (r *Round) transfer(c *banking.Call, p *Payment, data map[string]any) *iso.Element {

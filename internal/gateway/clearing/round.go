@@ -76,19 +76,22 @@ func (p *Payment) Alias() string {
 	switch {
 	case !p.Incoming && strings.Contains(p.Name, returnMark):
 		return returnsOf(p.UETR)
-	case p.Status != Settled:
-		return ""
-	case p.Incoming && p.Returns == "":
+	case p.Incoming && p.Status == Settled && p.Returns == "":
 		return credited(p.UETR)
-	case !p.Incoming:
-		return paid(p.ID)
 	}
 	return ""
 }
 
+// Paid is the ID by which a return finds it. It is empty unless the payment is outgoing and settled.
+func (p *Payment) Paid() string {
+	if p.Incoming || p.Status != Settled {
+		return ""
+	}
+	return p.ID
+}
+
 func returnsOf(uetr string) string { return "returns of " + uetr }
 func credited(uetr string) string  { return "credited " + uetr }
-func paid(id string) string        { return "paid " + id }
 
 // MaxAliased is the most payments that a round is given for one alias.
 const MaxAliased = 100
@@ -115,7 +118,7 @@ type Book struct {
 }
 
 // Needs names the rows that an input may read.
-type Needs struct{ Ends, Payments, Aliases []string }
+type Needs struct{ Ends, Payments, Aliases, Paid []string }
 
 // A Round decides some inputs, one after another.
 type Round struct {
