@@ -217,7 +217,7 @@ func (s *setup) price(ctx context.Context, order *client.Order, rate string, our
 	}
 	quote, err := s.wallet.Quote(ctx, asked)
 	if order.Returns != "" && refusedAs(err, "no_original", "too_old") { // As an ordinary payment, it could reach another holder of the account.
-		return &client.Error{Code: "no_original", Message: "the payment is beyond the ledger's horizon, or its account has been closed, so it cannot be returned"}
+		return &client.Error{Code: "no_original", Message: "it was a plain transfer, is beyond the ledger's horizon, or its account has been closed"}
 	} else if err != nil {
 		return err
 	}

@@ -369,3 +369,14 @@ func TestAqBankingReadsTheDaysStatement(t *testing.T) {
 	}
 	w.audit()
 }
+
+func TestAReturnOfAPlainTransferIsRefusedWithThatCause(t *testing.T) {
+	slow.Heavy(t)
+	w := newWorld(t, options{})
+	w.relay("issue", "B:"+isotest.Creditor, "3.00")
+	refs := w.b.hears("Ntfctn/Ntry", isotest.Creditor).At("NtryDtls/TxDtls/Refs")
+	answer := w.b.end(isotest.Return("R1", refs.Get("UETR"), refs.Get("TxId"), "USD", "1.00", time.Now()), "RJCT AG09")
+	if !strings.Contains(answer, "plain transfer") {
+		t.Errorf("the hub is told %s", answer)
+	}
+}
