@@ -1,6 +1,7 @@
 package bank_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"example.com/relay/examples/bank/books"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/pocket"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
@@ -95,4 +97,25 @@ func TestACoreIsToldHowFarItHasEveryPaymentThoughItsPoolIsIdle(t *testing.T) {
 	history, err := w.Wallet("A").History(t.Context(), "A:3", 0)
 	w.Check(err)
 	w.Eventually("a look-up of the pool with a later cursor", func() bool { return w.a.told.Load() >= history.Events[0].Cursor })
+}
+
+func TestACoreIsToldHowFarItHasEveryPaymentAfterATheftThoughAVolumeIsAway(t *testing.T) {
+	bugs.Open(t, 7427, bugs.Always)
+	slow.Test(t)
+	w := &world{Network: pocket.New(t, local.Options{AutoAccept: true})}
+	w.pay("old", "A:1", "A:2", 70, "paid")
+	w.Restart("A/0", func(n *pocket.Node) { n.Config.Horizon.Duration = time.Second })
+	w.Forget("A")
+	w.MoveVolumes("A")
+	w.a = w.join("A/wallet", "254", map[string]int64{"2541": 0})
+	w.Restart("A/wallet", func(n *pocket.Node) { n.Config.Inherited = []protocol.Hash{{1}} }) // As from "relay keygen --replace".
+	w.pay(client.NewKey(), "A:1", "A:2541", 70, "paid")
+	w.agree(w.a, "A", map[string]int64{"2541": 70})
+	for range 2 { // The first may have been on its way.
+		w.a.told.Store(math.MaxUint64)
+		w.Eventually("a look-up of the pool", func() bool { return w.a.told.Load() != math.MaxUint64 })
+	}
+	if w.a.told.Load() == 0 {
+		t.Error("the core has every payment, and is told that it may lack any")
+	}
 }
