@@ -179,7 +179,7 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 	case x.Kind == protocol.InDoubt:
 		return "its hop on " + x.Other + " was refunded, and this one may have been paid in the lost time"
 	case x.Cause == protocol.AccountFrozen && x.Other == "":
-		return "it met your freeze of its payer, and no other member has reported it"
+		return "it met your freeze of its payer, and no other member has reported it, so it can be settled only once that is lifted"
 	case x.Cause == protocol.AccountFrozen:
 		return "it met your freeze of its payer, and another member reports it from " + x.Other
 	case x.Kind == protocol.Untraced:
@@ -300,11 +300,15 @@ Closing it in any other way refunds its escrow, if that is still held.`,
 			}
 			chosen = append(chosen, named[0])
 		}
-		closed := []protocol.Hash{}
+		closed, frozen := []protocol.Hash{}, 0
 		for _, x := range chosen {
 			reply, err := o.exchange(&protocol.Settle{Break: x.ID(), Dismiss: dismiss})
 			if err != nil {
 				return err
+			}
+			if all && reply.Refusal == protocol.AccountFrozen {
+				frozen++
+				continue
 			}
 			if reply.Refusal != protocol.OK && reply.Refusal != protocol.NotFound { // The last may have mended it.
 				return refusal(reply.Refusal, "closed %s, but not %.*s: %s", count(len(closed), "break", "breaks"), breakDigits, x.ID(), o.whyUnsettled(b, &x, reply.Refusal))
@@ -319,6 +323,9 @@ Closing it in any other way refunds its escrow, if that is still held.`,
 		}
 		return o.answer(map[string]any{"ledger": o.ledger.ID, "closed": closed, "unchecked": unchecked}, func() {
 			o.say("Closed %s.", count(len(closed), "break", "breaks"))
+			if frozen > 0 {
+				o.say("Passed over %s whose payer you have frozen.", count(frozen, "break", "breaks"))
+			}
 			if len(unchecked) > 0 {
 				o.say("Passed over %s that your wallet's word does not settle. Check each with the other ledger's operator, and then name it.", count(len(unchecked), "break", "breaks"))
 			}
@@ -377,10 +384,15 @@ func (o *operator) whyUnsettled(b *protocol.Breaks, x *protocol.Break, r protoco
 	case protocol.NotAuthorized:
 		return fmt.Sprintf("the operator has no suspense account: relay open %s --owner %s", suspense, o.ledger.Operator)
 	case protocol.InsufficientFunds:
+		if x.Cause == protocol.AccountFrozen {
+			return fmt.Sprintf("its payer lacks the money, and is still frozen, or %s lacks it too", suspense)
+		}
 		if restore.Distrusted(x) {
 			return "its payer lacks the money, and the suspense account gives none for this break: " + o.explainBreak(x)
 		}
 		return fmt.Sprintf("it needs up to %s, which %s lacks", o.amountOf(x), suspense)
+	case protocol.AccountFrozen:
+		return "you have frozen its payer: lift the freeze first"
 	case protocol.UnknownAccount:
 		return "an account must be opened again"
 	case protocol.Unavailable:

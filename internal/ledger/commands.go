@@ -40,6 +40,9 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request, known book.Known, 
 	if refusal == protocol.OK {
 		refusal = l.book.HoldsBack(m.Body) // The book would say so too, but each repeat would be logged.
 	}
+	if again, ok := m.Body.(*protocol.Reinstate); ok && refusal == protocol.OK && l.book.EvadesFreeze(again) {
+		refusal = protocol.Busy // A true hop must come again, since nothing holds its key.
+	}
 	if refusal == protocol.OK && (l.doubtsOrder(c, m.Body) || l.dismissesEarly(m.Body)) {
 		refusal = protocol.Unavailable
 	}

@@ -145,17 +145,25 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 		return protocol.OK
 	case listed.Unproven():
 		return protocol.Unsupported // Its cause is Busy, on which a client would ask again for ever.
-	case restore.Distrusted(&listed.Break) && !m.Dismiss:
-		return b.chargePayer(listed)
 	}
 	item := *listed
 	item.Closed, item.Waiting = true, nil
 	if m.Dismiss {
+		if b.keepsKey(listed) {
+			item.Waiting = listed.Waiting
+		}
 		b.breaks.Put(item)
 		return protocol.OK
 	}
+	if restore.Distrusted(&listed.Break) {
+		cause, ordinary := b.chargePayer(listed)
+		if !ordinary {
+			return cause
+		}
+		item.Cause = cause
+	}
 	// Where only money is lacking, the payer is given that, and the hop executes. Otherwise its slot is gone, and the payee is paid directly.
-	funded := listed.Cause == protocol.InsufficientFunds || listed.Cause == protocol.PriceTooLow || needsWord(listed.Cause)
+	funded := item.Cause == protocol.InsufficientFunds || item.Cause == protocol.PriceTooLow || needsWord(item.Cause)
 	to, amount := item.Payee, item.Amount
 	if funded {
 		to, amount = item.Payer, listed.Waiting.Short
@@ -174,6 +182,8 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 		return item.Cause // It goes through by itself once the account is open, or the other attempt has ended.
 	case b.Holders(to) == nil, b.awaitsReopening(item.Payee):
 		return protocol.UnknownAccount
+	case funded && b.stopped(item.Payer) && !b.Holds(item.Escrow):
+		return protocol.AccountFrozen
 	case suspense == nil || suspense.Owner != c.Caller:
 		return protocol.NotAuthorized
 	case b.Balance(protocol.Suspense).Available < amount:

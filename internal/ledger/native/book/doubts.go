@@ -46,7 +46,7 @@ func (b *Book) inDoubt(e *protocol.Escrow) bool {
 		return false
 	}
 	listed := b.breaks.Get(b.recordOf(e).ID())
-	return listed == nil || listed.Waiting == nil || listed.Unproven()
+	return listed == nil || listed.Waiting == nil || listed.Closed || listed.Unproven()
 }
 
 func (b *Book) doubtOf(e *protocol.Escrow) protocol.Break {

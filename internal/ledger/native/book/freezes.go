@@ -39,13 +39,13 @@ func (b *Book) administerAsOperator(c *Command, m *protocol.Administer) Result {
 	case m.Act == protocol.Freeze && !frozen:
 		b.setFreeze(m.Account, was)
 		b.setStanding(m.Account, protocol.Frozen)
-		if b.needsWitnesses() {
-			b.breaks.StirAll() // A pool's are under its customers' names.
-		}
 	case m.Act == protocol.Unfreeze && frozen:
 		delete(b.freezes, m.Account)
 		b.unsaved.provider = append(b.unsaved.provider, store.Pair{Key: append([]byte{freezeKey}, m.Account...)})
 		b.setStanding(m.Account, providers)
+		if b.needsWitnesses() {
+			b.breaks.StirAll() // A pool's are under its customers' names.
+		}
 	}
 	if !b.forCustomers(holders.Owner) { // So that a connector's stream tells it at once. The reason is not for its eyes.
 		notice := protocol.Slot{Payer: m.Account, Key: protocol.Hash(id), Attempt: protocol.LedgersAttempt}

@@ -154,7 +154,7 @@ func (b *Book) comesLate(c *Command, m *protocol.Reinstate) bool {
 	if e := b.Latest(m.Find()); e == nil || e.State == protocol.Prepared {
 		return false
 	}
-	if listed := b.listed(m); listed != nil && listed.Waiting != nil {
+	if listed := b.listed(m); listed != nil && listed.Waiting != nil && !listed.Closed {
 		return listed.Waiting.Unvouched || listed.Unproven() && b.now >= m.Expiry
 	}
 	return true

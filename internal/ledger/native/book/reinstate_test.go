@@ -185,7 +185,7 @@ func TestTheSuspenseAccountPaysOnlyWhatIsLackingAndOnlyOnce(t *testing.T) {
 func TestAKeyThatHasPaidAgainIsNotChargedTwice(t *testing.T) {
 	r, lost, repeat := newRuin(t), lostHop("rent", 1, 30), lostHop("rent", 0, 31)
 	r.restore()
-	r.want(protocol.OK, protocol.PublicKey{}, &protocol.Conclude{Era: r.window.Era}) // Its connector is waived, and has not finished.
+	r.open()
 	r.want(protocol.OK, walletKey, &repeat.Prepare)
 	r.want(protocol.AttemptOutOfOrder, walletKey, lost)
 	r.want(protocol.OK, connectorKey, &protocol.Claim{Escrow: repeat.On("L")})

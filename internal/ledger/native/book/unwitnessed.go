@@ -7,9 +7,9 @@ import (
 )
 
 // A payer can make up a Reinstate, proof and all, since its terms name the key that signs. That is harmless where it could as well
-// make a transfer. This file has the two cases in which its word alone would do more, and so needs a witness: another member that reports the same hop.
+// make a transfer. This file has the two cases in which its word alone would do more, and so needs the operator's, or a witness: another member that reports the same hop.
 //
-//   - The operator has frozen the payer. Even with a witness, only the operator can have it charged.
+//   - The operator has frozen the payer. While that lasts, it takes both to have it charged.
 //   - The wallet's hop is blocked, and reconciling had ended. The suspense account would otherwise pay for it unchecked.
 
 // needsWitnesses reports whether those rules hold yet.
@@ -19,7 +19,15 @@ func (b *Book) needsWitnesses() bool { return b.rules >= roster.KeptLog }
 // wallet puts back only what had locked, and could lift that freeze anyway.
 func (b *Book) stopped(payer string) bool { return b.needsWitnesses() && b.FrozenByOperator(payer) }
 
-// distrust gives a break that is about to be listed the cause for which it needs a witness, if it does.
+// EvadesFreeze reports whether a hop could take a frozen payer's money under the rules of an earlier format, which a leader must then not log.
+func (b *Book) EvadesFreeze(m *protocol.Reinstate) bool {
+	if b.needsWitnesses() || !b.window.Covers(&m.Terms) || !b.FrozenByOperator(m.Payer) {
+		return false
+	}
+	return !b.recorded(m) || b.Escrow(m.On(b.ledger), false).State == protocol.Refunded
+}
+
+// distrust marks a break that is about to be listed, if its payer's word is not enough for it.
 func (b *Book) distrust(item, listed *restore.Item) {
 	if !b.needsWitnesses() {
 		return
@@ -27,15 +35,23 @@ func (b *Book) distrust(item, listed *restore.Item) {
 	if listed != nil && listed.Witnessed(item.By) {
 		item.Other = listed.Other
 	}
-	known := listed != nil && listed.Kind == protocol.Blocked && !listed.Unproven() && !restore.Distrusted(&listed.Break) || b.recorded(item.Waiting)
+	wallets := b.forCustomers(item.Owner)
+	known := listed != nil && listed.Kind == protocol.Blocked && !listed.Unproven() && listed.Cause != protocol.NotAuthorized && !awaitsName(listed)
 	switch {
-	case b.stopped(item.Payer) && item.Unproven():
-		item.Waiting.Unvouched = true // Or the end of the freeze would have it held.
+	case known, wallets && !b.window.Ended():
 	case b.stopped(item.Payer):
-		item.Cause = protocol.AccountFrozen
-	case b.window.Ended() && b.forCustomers(item.Owner) && !item.Unproven() && !known && item.Other == "":
+		item.Waiting.Unvouched = true // A thief of the payer's key may have left it, so the end of the freeze must not put it back.
+		if !item.Unproven() {
+			item.Cause = protocol.AccountFrozen
+		}
+	case wallets && !item.Unproven() && !b.recorded(item.Waiting) && item.Other == "":
 		item.Cause = protocol.NotAuthorized
 	}
+}
+
+// awaitsName reports whether a break that met a freeze outlasts it, until the operator names it.
+func awaitsName(item *restore.Item) bool {
+	return item.Cause == protocol.AccountFrozen && item.Waiting != nil && item.Waiting.Unvouched
 }
 
 // recorded reports whether the book has a hop's terms from elsewhere than its Reinstate.
@@ -57,11 +73,7 @@ func (b *Book) witness(listed *restore.Item, report *protocol.Break) {
 // retryDistrusted reports whether a waiting hop is such a one, and then does all that may be done without the operator.
 func (b *Book) retryDistrusted(item *restore.Item) bool {
 	switch {
-	case item.Cause == protocol.AccountFrozen: // Its end does not help, since a thief of the payer's key may have left the hop.
-	case b.stopped(item.Payer):
-		next := *item
-		next.Cause = protocol.AccountFrozen
-		b.breaks.Put(next)
+	case awaitsName(item):
 	case item.Cause == protocol.NotAuthorized && item.Other == "":
 		b.executeAgain(item.Owner, item.Waiting, false)
 	default:
@@ -70,13 +82,22 @@ func (b *Book) retryDistrusted(item *restore.Item) bool {
 	return true
 }
 
-// chargePayer settles such a hop. The suspense account gives nothing.
-func (b *Book) chargePayer(listed *restore.Item) protocol.Refusal {
-	frozen := listed.Cause == protocol.AccountFrozen
-	if frozen && listed.Other == "" && !b.Holds(listed.Escrow) {
-		return protocol.AccountFrozen
-	}
+// chargePayer tries such a hop on the operator's word. It returns what stands in the way, and whether that may be settled as in any other break.
+func (b *Book) chargePayer(listed *restore.Item) (cause protocol.Refusal, ordinary bool) {
+	metFreeze, stopped := listed.Cause == protocol.AccountFrozen, b.stopped(listed.Payer)
+	thawed := metFreeze && !stopped
 	whole := *listed.Waiting
-	whole.Short, whole.Unvouched, whole.Unconfirmed = 0, false, false
-	return b.executeAgain(listed.Owner, &whole, frozen)
+	whole.Unvouched, whole.Unconfirmed = false, false
+	if !thawed {
+		whole.Short = 0
+	}
+	cause = b.executeAgain(listed.Owner, &whole, metFreeze && listed.Other != "")
+	return cause, thawed && blocks(cause) || cause == protocol.KeyReused || cause == protocol.AttemptOutOfOrder
+}
+
+// keepsKey reports whether a break that is dismissed must still keep its key from paying. It may be
+// a true payment, which its receiver has had, and only its payer's standing or money kept it from the book.
+func (b *Book) keepsKey(item *restore.Item) bool {
+	return b.needsWitnesses() && item.Waiting != nil && b.forCustomers(item.Owner) &&
+		(restore.Distrusted(&item.Break) || item.Cause == protocol.InsufficientFunds || b.stopped(item.Payer))
 }

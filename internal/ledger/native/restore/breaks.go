@@ -16,6 +16,7 @@ const maxBreaks = 1 << 17
 type Item struct {
 	protocol.Break
 	// Waiting is the command of a Blocked break, or of one that HoldsKey, until that is closed, and Owner is who gave it.
+	// A dismissed break that still has it is never tried again, and Blocks its key for good.
 	Waiting *protocol.Reinstate
 	Owner   protocol.PublicKey
 	// Repays says that the payee has had its money from the suspense account, and must give that back if the hop is paid after all.
@@ -80,7 +81,7 @@ func byID(i *Item, id protocol.Hash) int { return i.id.Compare(id) }
 // accounts are those whose change may let a waiting command through: the payer's for its money, and one that is yet to be opened.
 func (i *Item) accounts() []string {
 	switch {
-	case i.Waiting == nil:
+	case i.Waiting == nil, i.Closed:
 		return nil
 	case i.Cause == protocol.UnknownAccount && i.Payee != i.Payer:
 		return []string{i.Payer, i.Payee}
@@ -189,7 +190,7 @@ func Vouched(b *protocol.Break, wallet string) bool {
 	return b.Kind == protocol.Blocked && b.By == wallet && !Distrusted(b)
 }
 
-// Distrusted reports whether a Blocked break met the operator's freeze, or came after reconciling had ended. Only its payer's money can mend it.
+// Distrusted reports whether a Blocked break met the operator's freeze, or came after reconciling had ended. The operator must name it to settle it.
 func Distrusted(b *protocol.Break) bool {
 	return b.Cause == protocol.AccountFrozen || b.Cause == protocol.NotAuthorized
 }
