@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/ledger/native/restore"
+	"example.com/relay/internal/ledger/replication/roster"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -81,5 +82,28 @@ func TestALostHopIsPutBackOnceThoughTheHorizonHasPassedIt(t *testing.T) {
 	carol.ok(again)
 	c.forget()
 	carol.want(protocol.TooOld, again)
+	c.wantBalance("7", opening+p.Amount, 0)
+}
+
+func TestAFrozenPayersHopIsHeldBackWhileADeadReplicaKeepsAnEarlierFormat(t *testing.T) {
+	t.Parallel()
+	c := newListed(t, "vf", 0)
+	c.start(c.nth(0))
+	c.pay(1)
+	p := escrow(protocol.Universal, slot("carol", 1), "7", c.now.Add(time.Second))
+	again := &protocol.Reinstate{Prepare: *p, Proof: &protocol.Execution{Acceptance: protocol.Proof{Signature: accept(p.Terms)}}}
+	// This program's restore would switch the format, so the book is told of an earlier release's.
+	b := c.leader().replica.book
+	b.Window().Begin(&protocol.Era{ID: protocol.EraID{2}, Kept: protocol.Head{Time: b.Now(), Cursor: b.Cursor()}, Last: b.Cursor(), Began: c.now, Cursor: b.Cursor()}, c.now, protocol.Never)
+	c.member("operator").ok(&protocol.Administer{Slot: slot(protocol.Mint, "a"), Account: "carol", Act: protocol.Freeze})
+	if revision := c.leader().replica.group.Revision(); revision >= roster.KeptLog {
+		t.Fatalf("the ledger has switched to format %s", roster.Format(revision))
+	}
+	var reply *protocol.Reply
+	c.member("carol").do(again, func(r *protocol.Reply) { reply = r })
+	c.pass(5 * time.Second)
+	c.wantBalance("7", opening, 0)
+	c.member("operator").ok(&protocol.Administer{Slot: slot(protocol.Mint, "b"), Account: "carol", Act: protocol.Unfreeze})
+	c.await("its client to repeat the hop", 30*time.Second, func() bool { return reply != nil })
 	c.wantBalance("7", opening+p.Amount, 0)
 }

@@ -10,16 +10,16 @@
 
 **Cause.** A payer can make up a hop, proof and all, since the terms name the key that signs. That had been judged harmless, because it spends only the payer's own money. But reconciling looked at no account's standing, and takes any deadline in the lost window for ever.
 
-**The fix** holds from format 4.4, and is in `book/unwitnessed.go`.
+**The fix** holds from format 4.4 (see 7115 for a ledger that has yet to switch), and is in `book/unwitnessed.go`.
 
 | A `Reinstate` | Now |
 |---|---|
-| would take new money from an account that the operator has frozen | It is refused, and listed as `blocked` with the cause `frozen`. That holds its key. Neither income, `settle --all` nor the end of the freeze pays it. |
+| would take new money from an account that the operator has frozen | It is refused, and listed as `blocked` with the cause `frozen`. That holds its key. Neither income nor `settle --all` pays it. Nor does the end of the freeze, unless the wallet brought it before all had finished (7113). |
 | and another member reports the same hop | The operator can settle it by name. That charges the payer, and never the suspense account. |
-| was waiting as a break when the freeze came | It becomes such a break. |
+| was waiting as a break when the freeze came | It waits until the freeze ends, and keeps its cause (7112). |
 | executes an escrow that the backup holds | It goes through, since that money had locked. |
 | is a connector's, from an account that does not exist and has another name | It is refused. Its break could otherwise turn into an `undelivered` one. |
-| is the wallet's, cannot be carried out, and comes after all have finished | Only its payer's money mends it, until a connector reports it too. `settle --all` would have paid any amount from the suspense account. |
+| is the wallet's, cannot be carried out, and comes after all have finished | The suspense account lends its payer nothing, until a connector reports it too. `settle --all` would have paid any amount from the suspense account. |
 
 A provider's own freeze still stops no hop. Its wallet puts back only what had locked, and whoever has its key can lift that freeze anyway.
 The other debit that a review had named, which takes back an advance from a payee, is left. It takes only what the same entry has paid in.
@@ -30,7 +30,7 @@ The other debit that a review had named, which takes back an advance from a paye
 - *List it only while the ledger reconciles.* A connector decides when that ends, and can begin it again by listing a break. A true hop can also come later, when another ledger's break is settled.
 - *Pay it when the freeze ends.* A thief of the key could leave hops behind, and have them paid once the key had been changed.
 
-**Cost.** An honest frozen payer's lost hops wait for the operator. One that no other member can report, as when the next hop is lost too, can only be dismissed and made good by hand. A made-up break keeps its payee's account from being closed until it is dismissed.
+**Cost.** An honest frozen payer's lost hops wait for the operator. One that no other member can report, as when the next hop is lost too, waits for the end of the freeze (7113). A made-up break keeps its payee's account from being closed until it is dismissed.
 While a ledger reconciles, `settle --all` still takes its own wallet's word for an account that is not frozen.
 
-**Tests that changed.** `TestARestoredLedgerTakesAFreezeWhileItIsShutAndStillPutsHopsBack` pinned the hole. The second test above replaces it, and ends with the same balances. `TestAKeyThatHasPaidAgainIsNotChargedTwice` had its ledger finish before the waived connector's payment came. It now only opens it, as a waiver does, and asserts what it did.
+**Tests that changed.** `TestARestoredLedgerTakesAFreezeWhileItIsShutAndStillPutsHopsBack` pinned the hole. The second test above replaces it, and ends with the same balances.

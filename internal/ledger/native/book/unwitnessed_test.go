@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -253,4 +254,15 @@ func TestALogOfFormat43StillPutsAFrozenPayersHopBack(t *testing.T) {
 	}
 	r.want(protocol.OK, walletKey, lostHop("rent", 0, 30))
 	r.has("70 30 1000 0")
+}
+
+func TestAnEarlierBreakTakesNoFrozenIncomeAtFormat43(t *testing.T) {
+	bugs.Open(t, 7116, bugs.Always)
+	r := newRuin(t)
+	r.rules = roster.ByProof
+	r.restore()
+	r.want(protocol.InsufficientFunds, connectorKey, lostPayout("made up", 60))
+	r.want(protocol.OK, operatorKey, byOperator("a", "C", protocol.Freeze))
+	r.issue("income", "C", 60)
+	r.has("100 60 1000 1")
 }
