@@ -15,7 +15,7 @@
 | A `Reinstate` | Now |
 |---|---|
 | would take new money from an account that the operator has frozen | It is refused, and listed as `blocked` with the cause `frozen`. That holds its key. Neither income nor `settle --all` pays it. Nor does the end of the freeze, unless the wallet brought it before all had finished (7113). |
-| and another member reports the same hop | The operator can settle it by name. That charges the payer, and never the suspense account. |
+| and another member reports the same hop | The operator can settle it by name. That charges the payer, and the suspense account lends it nothing. |
 | was waiting as a break when the freeze came | It waits until the freeze ends, and keeps its cause (7112). |
 | executes an escrow that the backup holds | It goes through, since that money had locked. |
 | is a connector's, from an account that does not exist and has another name | It is refused. Its break could otherwise turn into an `undelivered` one. |
