@@ -11,7 +11,7 @@
 **Cause.** A row says how far payments are counted. With no such row the wallet took it that it had never counted, and began at the present. But the restore had lost that row, and reconciling had put payments back by then.
 We first suspected that the wallet's stream was behind its question about arrears. A trace showed that it was not, and that the count had passed no payment at all.
 
-**The fix.** On a restored ledger, a count with no row begins at the last point that the restore kept.
+**The fix.** On a restored ledger, a count with no row begins at the last point that the restore kept. That caused 7131 and left 7134, whose fix has replaced it.
 
 **Cost.** A wallet that first serves Open Payments long after a restore reads its history from there, once.
 

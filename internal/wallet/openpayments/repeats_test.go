@@ -179,9 +179,13 @@ func TestNoReadLetsALikePaymentFollowThoseThatARestorePutBack(t *testing.T) {
 	grant = c.spender(nil)
 	for i, lost := range made {
 		c.patiently(func() answer { return c.read(grant, lost) }).want(410)
-		pay(time.Duration(-30*i)).want(400, possibleRepeat)
+		pay(time.Duration(-30*i)).want(400, possibleRepeat, "error.details.id="+made[1].at("id")) // The latest of the unread.
 	}
 	c.wantDebited(204)
+
+	body := object{"walletAddress": c.sender(), "incomingPayment": bill, "debitAmount": usd(102), "metadata": object{"instalment": 3}}
+	c.outcome(grant, c.call("POST", c.a+"/outgoing-payments", grant.at("access_token.value"), body).want(201)).want(200, "failed=false")
+	c.wantDebited(306)
 }
 
 func TestAQuoteForABillsAmountKeepsItsFee(t *testing.T) {

@@ -12,6 +12,7 @@
 //	repeat/STEM        the payment that a request was taken to repeat
 //	restore            when the ledger was last restored, and whether all that it lost has been counted
 //	place              how far bills have followed the ledger
+//	place/backlog      the history, from before the first place, that may have payments which a restore put back
 package records
 
 import (

@@ -44,6 +44,9 @@ const payer, payee side = false, true
 
 // inArrears reports whether an account is, as far as that concerns the record with some ID.
 func (s *Server) inArrears(v state.View, as side, account, id string) bool {
+	if b, unread := loadBacklog(v); unread && as == payer && records.TimeIn(id).Before(b.Began) {
+		return true
+	}
 	if restore, _ := records.LastRestore(v); !restore.Open || !restore.Follows(id) {
 		return false
 	}

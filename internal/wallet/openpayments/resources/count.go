@@ -3,7 +3,6 @@ package resources
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -53,7 +52,7 @@ func (s *Server) Begin(ctx context.Context) error {
 	}
 	present, err := s.wallet.Present(ctx)
 	if err == nil && !begun && s.rows.Peek().Restored() {
-		present, err = s.beforeReconciling(ctx, present)
+		err = s.noteBacklog(ctx, present)
 	} else if err == nil && suspect && !place.Behind {
 		present = min(place.Cursor, present)
 	} else if err == nil && place.Behind {
@@ -65,17 +64,6 @@ func (s *Server) Begin(ctx context.Context) error {
 		return err
 	}
 	return s.savePlace(ctx, present)
-}
-
-// beforeReconciling is where counting starts if a restore may have lost the Place. Payments may have been put back already.
-func (s *Server) beforeReconciling(ctx context.Context, present uint64) (uint64, error) {
-	eras, err := s.wallet.Eras(ctx)
-	for _, era := range slices.Backward(eras) {
-		if era.Restored() {
-			return min(era.Kept.Cursor, present), nil
-		}
-	}
-	return present, err
 }
 
 func (s *Server) catchUp(ctx context.Context, from, present uint64) error {
@@ -131,11 +119,19 @@ func (s *Server) follow(ctx context.Context) error {
 	})
 }
 
+func paidByUs(p *client.Payment) bool {
+	return !p.Incoming && p.State == client.Paid && Ours(p.Memo) && Ours(p.Key)
+}
+
 // countFrom goes on until counted fails. It calls that whenever all up to a cursor is committed.
 func (s *Server) countFrom(ctx context.Context, after uint64, counted func(through uint64) error) error {
 	keep := func(p *client.Payment) bool {
-		return lostItsMemo(p) || Ours(p.Memo) && (p.Incoming || p.State == client.Paid && Ours(p.Key) && s.rows.Peek().Restored())
+		return lostItsMemo(p) || Ours(p.Memo) && p.Incoming || paidByUs(p) && s.rows.Peek().Restored()
 	}
+	return s.countPicked(ctx, after, keep, counted)
+}
+
+func (s *Server) countPicked(ctx context.Context, after uint64, keep func(*client.Payment) bool, counted func(through uint64) error) error {
 	count := func(t *state.Tx, e client.Event) {
 		if e.Payment.Incoming {
 			s.count(t, &e.Payment)

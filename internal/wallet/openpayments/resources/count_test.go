@@ -4,32 +4,115 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/protocol"
 )
 
-// reconciled is a wallet whose ledger was restored to cursor 7, and has put payments back since.
-type reconciled struct{ Wallet }
+// reconciled is a wallet whose ledger has been restored, and has put payments back since.
+type reconciled struct {
+	Wallet
+	eras    protocol.Lineage
+	history []client.Event
+	back    chan struct{} // If not nil, the volumes up to the cursor 1020 are away until it is closed.
+}
 
-func (reconciled) Present(context.Context) (uint64, error) { return 1050, nil }
+var restoredTwice = protocol.Lineage{{}, {Kept: protocol.Head{Cursor: 7}, Began: 1, Cursor: 1000}, {Kept: protocol.Head{Cursor: 1020}, Began: 2, Cursor: 2000}}
 
-func (reconciled) Eras(context.Context) (protocol.Lineage, error) {
-	return protocol.Lineage{{}, {Kept: protocol.Head{Cursor: 7}, Began: 1, Cursor: 1000}}, nil
+func (*reconciled) Present(context.Context) (uint64, error)              { return 2050, nil }
+func (r *reconciled) Eras(context.Context) (protocol.Lineage, error)     { return r.eras, nil }
+func (*reconciled) Posted(context.Context, string, string) (bool, error) { return false, nil }
+
+func (*reconciled) Arrears(context.Context) (customer.Arrears, error) {
+	return customer.Arrears{Cursor: 2050}, nil
+}
+
+func (r *reconciled) Follow(ctx context.Context, after uint64, keep func(*client.Payment) bool, take func([]client.Event, uint64) error) error {
+	if r.back != nil && after < 1020 {
+		select {
+		case <-r.back:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	var ended []client.Event
+	for _, e := range r.history {
+		if e.Cursor > after && keep(&e.Payment) {
+			ended = append(ended, e)
+		}
+	}
+	if err := take(ended, 2100); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// putBack adds a payment that the first restore lost, and returns its ID.
+func (r *reconciled) putBack() string {
+	id := records.NewHead(records.Payments, "1", "shop", time.Now().Add(-time.Hour)).ID
+	paid := client.Payment{Key: MemoPrefix + id, Memo: MemoPrefix + "9.x", Sender: "B:1", Receiver: "C:9", State: client.Paid}
+	r.history = append(r.history, client.Event{Cursor: 1010, Payment: paid})
+	return id
+}
+
+// beginRestored restores the rows, and begins a server on them.
+func (b *bench) beginRestored(r *reconciled) {
+	b.ledger.Restore(b.ledger.Backup())
+	synctest.Wait()
+	b.restart()
+	b.s.wallet = r
+	if err := b.s.Begin(b.Context()); err != nil {
+		b.Fatal(err)
+	}
 }
 
 func TestPaymentsThatWerePutBackAreCountedThoughTheBackupIsOlderThanTheCount(t *testing.T) {
+	for name, eras := range map[string]protocol.Lineage{"one restore": restoredTwice[:2], "two": restoredTwice} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				r := &reconciled{eras: eras}
+				id := r.putBack()
+				b.beginRestored(r)
+				b.work(b.s, time.Second)
+				if err := b.s.recall(b.Context(), id); err != nil || !paidUnrecorded(b.s.rows.Peek(), id) {
+					t.Errorf("the payment is not known to be paid: %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestVolumesThatAreAwayHoldUpOnlyWhatIsOlderThanTheCount(t *testing.T) {
 	onBench(t, func(b *bench) {
-		b.Wallet = reconciled{}
-		b.ledger.Restore(b.ledger.Backup())
-		synctest.Wait()
-		b.restart()
-		if err := b.s.Begin(b.Context()); err != nil {
-			t.Fatal(err)
+		r := &reconciled{eras: restoredTwice[:2], back: make(chan struct{})}
+		old := r.putBack()
+		b.beginRestored(r)
+		time.Sleep(time.Second)
+		bill, half := b.billOf200("half")
+		half.State = client.Paid
+		r.history = append(r.history, client.Event{Cursor: 2060, Payment: half})
+		if b.work(b.s, time.Minute); b.bill(bill).Received != 100 {
+			t.Errorf("a bill that was paid 100 shows %d", b.bill(bill).Received)
 		}
-		var place Place
-		if records.Get(b.s.rows.Peek(), PlaceKey, &place); place.Cursor != 7 {
-			t.Errorf("counting starts at %d, and the restore kept only 7", place.Cursor)
+		for range 2 { // A further restore changes nothing.
+			if err := b.s.awaitArrears(b.Context(), payer, "1", bill); err != nil {
+				t.Errorf("a later bill cannot be paid: %v", err)
+			}
+			if err := b.s.recall(b.Context(), old); !call.Refused(err, protocol.Unavailable) {
+				t.Errorf("a payment that cannot be read is answered with %v", err)
+			}
+			b.beginRestored(r)
+			b.work(b.s, time.Minute)
+		}
+		close(r.back)
+		b.work(b.s, time.Second)
+		if err := b.s.recall(b.Context(), old); err != nil || !paidUnrecorded(b.s.rows.Peek(), old) {
+			t.Errorf("the volumes are back, and the payment is not known to be paid: %v", err)
 		}
 	})
 }

@@ -101,6 +101,7 @@ func (s *Server) Work(ctx context.Context) {
 	var work sync.WaitGroup
 	work.Go(func() { s.answerOffers(ctx) })
 	work.Go(func() { Insist(ctx, func() error { return s.follow(ctx) }) })
+	work.Go(func() { Insist(ctx, func() error { return s.countBacklog(ctx) }) })
 	work.Go(func() { s.send(ctx) })
 	work.Go(func() { s.watchArrears(ctx) })
 	work.Go(func() { s.keepShelving(ctx) })
