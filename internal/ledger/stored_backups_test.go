@@ -73,6 +73,29 @@ func TestABackupDoesNotCountWhileTheStoreHasLostAVolume(t *testing.T) {
 	}
 }
 
+// Some stores go on listing a folder whose objects have all been deleted.
+func TestABackupDoesNotCountWhileAListedVolumeLacksItsFiles(t *testing.T) {
+	t.Parallel()
+	for _, spared := range []string{"nothing", "seal"} {
+		c, b := storing(t, 1, 0, true)
+		c.up().payOverTime(20)
+		c.ship()
+		c.pass(5 * time.Second)
+		must(t, c.storeBehind(c.leader(), b))
+		folder := "/store/" + b.volumes()[1].Name
+		names, err := b.disk.List(folder)
+		must(t, err)
+		for _, name := range names {
+			if name != spared {
+				must(t, b.disk.Remove(folder+"/"+name))
+			}
+		}
+		if err := c.storeBehind(c.leader(), b); err == nil || !strings.Contains(err.Error(), "has lost") {
+			t.Errorf("with %s left, the backup ends with %v", spared, err)
+		}
+	}
+}
+
 func TestVolumesThatWereMovedAwayHoldUpNoBackup(t *testing.T) {
 	t.Parallel()
 	c, b := holdingVolumes(t, 1)

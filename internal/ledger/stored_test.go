@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,6 +27,7 @@ type bucket struct {
 	down, unversioned bool
 	put               func(key string, write func() error) error // Unless nil, it stands before each write.
 	reads, listings   int                                        // The second counts those of its whole top.
+	counting          sync.Mutex                                 // A backup makes several requests at once.
 }
 
 var errDown = errors.New("the store is down")
@@ -46,16 +48,20 @@ func (b *bucket) Put(key string, from io.ReaderAt, size int64) error {
 }
 
 func (b *bucket) ReadAt(key string, into []byte, at int64) error {
+	b.counting.Lock()
 	b.reads++
+	b.counting.Unlock()
 	return b.reach(func() error { return b.Store.ReadAt(key, into, at) })
 }
 
 func (b *bucket) List(folder string) ([]objects.Entry, error) { return b.ListAfter(folder, "") }
 
 func (b *bucket) ListAfter(folder, name string) (entries []objects.Entry, _ error) {
+	b.counting.Lock()
 	if b.reads++; folder == "" && name == "" {
 		b.listings++
 	}
+	b.counting.Unlock()
 	err := b.reach(func() (err error) { entries, err = b.Store.ListAfter(folder, name); return err })
 	return entries, err
 }

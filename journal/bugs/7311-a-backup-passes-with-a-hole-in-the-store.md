@@ -12,7 +12,7 @@
 
 **The fix.** The backup takes the eras and the first cursor from its checked copy. The store must have a sealed volume for each earlier cursor that the replica has never had, and must still list all that the replica has seen there. Otherwise no manifest is written, and the earlier backups stay.
 
-We turned down two other rules. To require every cursor would refuse all backups of a ledger whose oldest volumes are on tape. To read every stored seal would make a backup slower with each year, and the replica already watches over those.
+We turned down two other rules. To require every cursor would refuse all backups of a ledger whose oldest volumes are on tape. To read every stored seal would make a backup slower with each year, and the replica already watches over those. That proved too little: see 7136.
 
 **Cost.** Such a replica cannot be backed up to a store until it has fetched what the store lacks. After a loss in the store, backups are refused until the operator brings that part back or removes `.stored`. Each backup lists the archive once more.
 

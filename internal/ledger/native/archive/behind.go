@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/relay/internal/storage/objects"
 	"example.com/relay/internal/storage/segment"
@@ -59,8 +62,11 @@ func (v *View) behind(spans []span) (left []span) {
 	return left
 }
 
-// sealedAmong lists the store's volumes that are not bad. It reads the seals only of those that have some doubted cursors,
-// since the replica watches over the rest, and a backup must not take longer with each year.
+// inspectedAtOnce bounds the volumes that a backup looks at together. Each costs a listing and the read of a seal.
+const inspectedAtOnce = 16
+
+// sealedAmong lists the store's volumes that have all their files and are not bad. A name is not enough, since some stores go on
+// listing a folder that has lost its objects. One with some doubted cursors must also be proven, as the replica has proven the rest.
 func (m Move) sealedAmong(v *View, doubted []span, bad []string) (sealed []segment.Volume, _ error) {
 	there := segment.NewArchive(objects.NewMount(m.Disk, m.Store), m.Store.URL(), Subject(m.Ledger))
 	volumes, err := there.Volumes()
@@ -72,18 +78,28 @@ func (m Move) sealedAmong(v *View, doubted []span, bad []string) (sealed []segme
 	if volumes, err = v.clipAll(shelf, volumes); err != nil {
 		return nil, err
 	}
-	for _, one := range volumes {
-		if slices.Contains(bad, one.Name) {
-			continue
-		}
-		if overlaps(one, doubted) {
-			if err := shelf.CheckSeal(one, v.Signer); unsealed(err) {
-				continue
-			} else if err != nil {
-				return nil, err
+	volumes = slices.DeleteFunc(volumes, func(one segment.Volume) bool { return slices.Contains(bad, one.Name) })
+	faults := make([]error, len(volumes))
+	inspecting, failed := errgroup.WithContext(context.Background())
+	inspecting.SetLimit(inspectedAtOnce)
+	for i := 0; i < len(volumes) && failed.Err() == nil; i++ {
+		inspecting.Go(func() error {
+			if _, faults[i] = there.Inspect(volumes[i], v.Signer, true, false); faults[i] == nil && overlaps(volumes[i], doubted) {
+				faults[i] = shelf.CheckSeal(volumes[i], v.Signer)
 			}
+			if unsealed(faults[i]) {
+				return nil
+			}
+			return faults[i]
+		})
+	}
+	if err := inspecting.Wait(); err != nil {
+		return nil, err
+	}
+	for i, one := range volumes {
+		if faults[i] == nil {
+			sealed = append(sealed, one)
 		}
-		sealed = append(sealed, one)
 	}
 	return sealed, nil
 }
