@@ -102,3 +102,17 @@ func TestAnOldSlotThatIsEmptyIsNotSoughtInEveryLaterVolume(t *testing.T) {
 		t.Errorf("with %d volumes, that takes %d requests", len(b.volumes()), b.reads)
 	}
 }
+
+func TestAnOldSlotIsNotSoughtInEveryVolumeOfTheHoursBeforeIt(t *testing.T) {
+	bugs.Open(t, 7137, bugs.Always)
+	c, b := storing(t, 1, 0, true)
+	c.up().payOverTime(200)
+	find := protocol.Slot{Payer: "3", Key: protocol.Hash{1}}.Find()
+	find.Deadline = c.now
+	c.forget()
+	c.ship()
+	b.reads = 0
+	if c.member("wallet").want(protocol.NotFound, find); b.reads > 50 {
+		t.Errorf("with %d volumes, that takes %d requests", len(b.volumes()), b.reads)
+	}
+}
