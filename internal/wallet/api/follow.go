@@ -7,12 +7,13 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/protocol"
 )
 
-// Follow is that of package outcomes.
-func (c core) Follow(ctx context.Context, after uint64, keep func(*client.Payment) bool, take func(ended []client.Event, through uint64) error) error {
-	return c.outcomes.Follow(ctx, after, keep, take)
+// FollowAround is that of package outcomes.
+func (c core) FollowAround(ctx context.Context, after uint64, keep func(*client.Payment) bool, take outcomes.Take, around outcomes.Around) error {
+	return c.outcomes.FollowAround(ctx, after, keep, take, around)
 }
 
 // Present is the cursor up to which the wallet has told of every outcome.

@@ -71,7 +71,7 @@ func (s *Server) countBacklog(ctx context.Context) error {
 		}
 		saved = time.Now()
 		return s.rows.Do(ctx, b.save)
-	})
+	}, nil)
 	if err != ended {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/relay/client"
@@ -11,6 +12,7 @@ import (
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
+	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
@@ -67,13 +69,17 @@ func (s *Server) Begin(ctx context.Context) error {
 }
 
 func (s *Server) catchUp(ctx context.Context, from, present uint64) error {
+	return s.countBetween(ctx, from, present, func(uint64) error { return nil })
+}
+
+func (s *Server) countBetween(ctx context.Context, after, end uint64, counted func(through uint64) error) error {
 	caughtUp := errors.New("caught up")
-	err := s.countFrom(ctx, from, func(through uint64) error {
-		if through >= present {
-			return caughtUp
+	err := s.countPicked(ctx, after, s.counts, func(through uint64) error {
+		if err := counted(through); err != nil || through < end {
+			return err
 		}
-		return nil
-	})
+		return caughtUp
+	}, nil)
 	if err != caughtUp {
 		return err
 	}
@@ -109,29 +115,57 @@ func (s *Server) follow(ctx context.Context) error {
 	var place Place
 	records.Get(s.rows.Peek(), PlaceKey, &place)
 	saved := time.Now()
-	return s.countFrom(ctx, place.Cursor, func(through uint64) error {
+	counted := func(through uint64) error {
 		s.counted.Store(through)
 		if through == place.Cursor || through > place.Cursor && time.Since(saved) < placePause {
 			return nil
 		}
 		place.Cursor, saved = through, time.Now()
 		return s.savePlace(ctx, through)
-	})
+	}
+	away := errors.New("some volumes are away")
+	for after := place.Cursor; ; {
+		var end uint64
+		err := s.countPicked(ctx, after, s.counts, counted, func(from, through uint64) error {
+			after, end = from, through
+			return away
+		})
+		if err == away {
+			err = s.awaitGap(ctx, after, end, counted)
+		}
+		if after = end; err != nil {
+			return err
+		}
+	}
 }
+
+// awaitGap counts what is in some volumes once they are back. Meanwhile it counts what bills are paid beyond them.
+// That moves no Place, so it is all read again in order, and its marks keep it from counting twice.
+func (s *Server) awaitGap(ctx context.Context, after, end uint64, counted func(through uint64) error) error {
+	var ahead sync.WaitGroup
+	defer ahead.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	ahead.Go(func() {
+		Insist(ctx, func() error {
+			return s.countPicked(ctx, end, paysABill, func(uint64) error { return nil }, func(_, _ uint64) error { return nil })
+		})
+	})
+	return s.countBetween(ctx, after, end, counted)
+}
+
+func (s *Server) counts(p *client.Payment) bool {
+	return lostItsMemo(p) || paysABill(p) || paidByUs(p) && s.rows.Peek().Restored()
+}
+
+func paysABill(p *client.Payment) bool { return p.Incoming && Ours(p.Memo) }
 
 func paidByUs(p *client.Payment) bool {
 	return !p.Incoming && p.State == client.Paid && Ours(p.Memo) && Ours(p.Key)
 }
 
-// countFrom goes on until counted fails. It calls that whenever all up to a cursor is committed.
-func (s *Server) countFrom(ctx context.Context, after uint64, counted func(through uint64) error) error {
-	keep := func(p *client.Payment) bool {
-		return lostItsMemo(p) || Ours(p.Memo) && p.Incoming || paidByUs(p) && s.rows.Peek().Restored()
-	}
-	return s.countPicked(ctx, after, keep, counted)
-}
-
-func (s *Server) countPicked(ctx context.Context, after uint64, keep func(*client.Payment) bool, counted func(through uint64) error) error {
+// countPicked goes on until counted fails. It calls that whenever all up to a cursor is committed.
+func (s *Server) countPicked(ctx context.Context, after uint64, keep func(*client.Payment) bool, counted func(through uint64) error, around outcomes.Around) error {
 	count := func(t *state.Tx, e client.Event) {
 		if e.Payment.Incoming {
 			s.count(t, &e.Payment)
@@ -139,7 +173,7 @@ func (s *Server) countPicked(ctx context.Context, after uint64, keep func(*clien
 			s.countUnknown(t, &e.Payment)
 		}
 	}
-	return s.wallet.Follow(ctx, after, keep, func(ended []client.Event, through uint64) error {
+	return s.wallet.FollowAround(ctx, after, keep, func(ended []client.Event, through uint64) error {
 		recalled := ctx
 		for _, e := range ended {
 			var err error
@@ -156,7 +190,7 @@ func (s *Server) countPicked(ctx context.Context, after uint64, keep func(*clien
 			return err
 		}
 		return counted(through)
-	})
+	}, around)
 }
 
 // billFor returns nil unless a payment is to the bill that its memo names.

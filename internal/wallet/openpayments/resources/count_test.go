@@ -10,6 +10,8 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
+	"example.com/relay/internal/wallet/outcomes"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -31,8 +33,13 @@ func (*reconciled) Arrears(context.Context) (customer.Arrears, error) {
 	return customer.Arrears{Cursor: 2050}, nil
 }
 
-func (r *reconciled) Follow(ctx context.Context, after uint64, keep func(*client.Payment) bool, take func([]client.Event, uint64) error) error {
-	if r.back != nil && after < 1020 {
+func (r *reconciled) FollowAround(ctx context.Context, after uint64, keep func(*client.Payment) bool, take outcomes.Take, around outcomes.Around) error {
+	if r.back != nil && after < 1020 && around != nil {
+		if err := around(after, 1020); err != nil {
+			return err
+		}
+		after = 1020
+	} else if r.back != nil && after < 1020 {
 		select {
 		case <-r.back:
 		case <-ctx.Done():
@@ -113,6 +120,48 @@ func TestVolumesThatAreAwayHoldUpOnlyWhatIsOlderThanTheCount(t *testing.T) {
 		b.work(b.s, time.Second)
 		if err := b.s.recall(b.Context(), old); err != nil || !paidUnrecorded(b.s.rows.Peek(), old) {
 			t.Errorf("the volumes are back, and the payment is not known to be paid: %v", err)
+		}
+	})
+}
+
+// behindAGap has the count stand before volumes that are away, with a bill of 200 that is paid half at a cursor.
+func (b *bench) behindAGap(cursor uint64) (r *reconciled, bill string) {
+	bill, half := b.billOf200("half")
+	if err := b.s.savePlace(b.Context(), 7); err != nil {
+		b.Fatal(err)
+	}
+	half.State = client.Paid
+	r = &reconciled{back: make(chan struct{}), history: []client.Event{{Cursor: cursor, Payment: half}}}
+	b.s.wallet = r
+	return r, bill
+}
+
+func TestABillIsCountedBeyondVolumesThatTheCountWaitsFor(t *testing.T) {
+	onBench(t, func(b *bench) {
+		r, bill := b.behindAGap(2060)
+		earlier := r.history[0]
+		earlier.Cursor, earlier.Payment.ID, earlier.Payment.Amount = 1010, "earlier", 30
+		r.history = append(r.history, earlier)
+		if b.work(b.s, time.Minute); b.bill(bill).Received != 100 {
+			t.Errorf("a bill that was paid 100 since shows %d", b.bill(bill).Received)
+		}
+		time.AfterFunc(time.Second, func() { close(r.back) })
+		if b.work(b.s, time.Minute); b.bill(bill).Received != 130 {
+			t.Errorf("the volumes are back, and a bill that was paid 130 shows %d", b.bill(bill).Received)
+		}
+	})
+}
+
+func TestABillDoesNotShowTooLittleWhileItsPaymentIsInAVolumeThatIsAway(t *testing.T) {
+	bugs.Open(t, 7139, bugs.Always)
+	onBench(t, func(b *bench) {
+		_, id := b.behindAGap(1010)
+		bill := b.bill(id)
+		bill.Accepted = map[string]int64{"half": 100}
+		b.do(bill.Save)
+		b.work(b.s, time.Minute)
+		if bill, err := LoadBill(b.s.rows.Peek(), id); err == nil && !bill.inDoubt() && bill.Received != 100 {
+			t.Errorf("a bill that was paid 100 shows %d, with no doubt", bill.Received)
 		}
 	})
 }

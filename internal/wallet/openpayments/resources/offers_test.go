@@ -16,6 +16,7 @@ import (
 	"example.com/relay/internal/wallet/openpayments/auth"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/openpayments/site"
+	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/internal/wallet/state/statetest"
 	"example.com/relay/protocol"
@@ -66,7 +67,7 @@ func (b *bench) Answer(_ context.Context, answers []Answer) ([]*client.Error, er
 	return make([]*client.Error, len(answers)), nil
 }
 
-func (b *bench) Follow(ctx context.Context, _ uint64, keep func(*client.Payment) bool, take func([]client.Event, uint64) error) error {
+func (b *bench) FollowAround(ctx context.Context, _ uint64, keep func(*client.Payment) bool, take outcomes.Take, _ outcomes.Around) error {
 	if err := take(slices.DeleteFunc(slices.Clone(b.ended), func(e client.Event) bool { return !keep(&e.Payment) }), 1); err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"example.com/relay/internal/wallet/openpayments/call"
 	"example.com/relay/internal/wallet/openpayments/records"
 	"example.com/relay/internal/wallet/openpayments/site"
+	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/internal/wallet/state"
 	"example.com/relay/protocol"
 )
@@ -47,8 +48,9 @@ type Wallet interface {
 	Posted(ctx context.Context, sender, key string) (bool, error)
 	// LostAlike reports whether a bank's core has kept a lost payment of an account's, with a key's likeness.
 	LostAlike(ctx context.Context, account, key string) (bool, error)
-	// Follow hands over the payments that end after a cursor, some perhaps twice, until ctx ends or take fails.
-	Follow(ctx context.Context, after uint64, keep func(*client.Payment) bool, take func(ended []client.Event, through uint64) error) error
+	// FollowAround hands over the payments that end after a cursor, some perhaps twice, until ctx ends or take fails.
+	// It waits for volumes that are away, unless around is given what it passes over.
+	FollowAround(ctx context.Context, after uint64, keep func(*client.Payment) bool, take outcomes.Take, around outcomes.Around) error
 }
 
 const retryTime = time.Second
