@@ -116,12 +116,14 @@ func (c *creation) run() error {
 		c.configureConnector(connector)
 	}
 	c.configureSeconds()
-	for name, file := range c.files {
+	for _, file := range c.files {
 		for _, line := range c.Set {
 			if err := set(file, line); err != nil {
 				return err
 			}
 		}
+	}
+	for name, file := range c.files { // Only now, since some files share a section.
 		c.writing.Go(func() error { return file.Write(c.Path(name, ConfigFile)) })
 	}
 	if err := c.writing.Wait(); err != nil {
