@@ -803,7 +803,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2404](2404-a-waiver-lets-a-key-pay-again.md) | A | After a waiver a repeated key pays again, and a final answer can turn into `paid` | a review | fixed | `TestAfterAWaiverOnlyKeysThatAreProvablyNewCanPay` |
 | [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
 | [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow | a review | **open** | `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing` |
-| [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
+| [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review, and again by a later one (K11) | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
 | [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestAPaymentWhoseOriginIsDownThroughTheOutageIsBorneByItsSender` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | fixed | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
 | [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** | `TestAPaymentThatTheCoreHasPostedIsChargedAfterARestore` |
@@ -1142,7 +1142,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3930](3930-a-bill-is-not-counted-after-its-key-is-lost.md) | B | A payment that a wallet accepted just before its key was lost for good is never counted in its bill | CI | fixed | `TestAPaymentThatALostWalletAcceptedIsCounted` |
 | [3970](3970-a-closing-during-the-halt.md) | A | A break pays the next holder of an account that changed hands during a restore's halt | an independent trial | fixed | `TestABreakDoesNotPayTheHolderThatCameDuringTheHalt` |
 | [3972](3972-a-payout-strands-money-in-a-frozen-treasury-account.md) | E | A payout strands money in a frozen treasury account | an independent trial | fixed | `TestNoMoneyIsBroughtToAFrozenTreasuryAccount` |
-| [4040](4040-a-starved-network-is-late-with-refunds.md) | B | A network with a fraction of the CPU that it needs refunds late, and misses some timely acceptances | a benchmark | **open** | `taskset -c 0-2 relay-lab bench meridian --rate 4000000 --seconds 20` |
+| [4040](4040-a-starved-network-is-late-with-refunds.md) | B | A network with a fraction of the CPU that it needs refunds late, and misses some timely acceptances | a benchmark, a review (K15), and an independent trial | **open** | `TestANetworkThatIsFarShortOfCPUSettlesInTime` |
 | [4080](4080-a-slow-route-on-a-full-machine.md) | E | On a full machine, most orders on a route that takes over 800 ms are refused, though to refuse them makes it no quicker | a review | **open** | `TestWhatIsMerelySlowIsAllPaidOnAFullMachineToo` |
 | [4081](4081-a-starved-connector-pays-under-15-percent.md) | E | When a connector loses three quarters of its CPU at the top rate, under 15% of that rate is sometimes paid | the simulator | **open** | `TestAConnectorThatIsStarvedAtTheTopRatePaysFifteenPercentOnEverySeed` |
 | [4120](4120-a-demotion-stalls-every-ledger.md) | E | Five seconds after a replica is lost, its ledger and every connector on it stall for a second | a benchmark | fixed | `TestALongerGapHasNothingSinceTheStartReadAgain` |
@@ -1161,16 +1161,23 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [4700](4700-six-hops-outlast-treacherys-limit.md) | E | A connector that stalls first on a universal route of six hops keeps the sender's money for 78 s, where `treachery` allows 70 | an independent trial | **open** | `TestTreacherysLongestRouteExpiresWithinItsLimit` |
 | [5010](5010-a-hung-leader-under-load-keeps-the-lead.md) | A | A leader whose disk hangs under load keeps the lead for 14 s, and an honest connector loses money | an independent trial (G1) | fixed | `TestAHungLeaderIsReplacedWithinTheFailoverWhateverItsLoad` |
 | [5020](5020-notaries-drop-timely-acceptances.md) | B | With a slow log, notaries drop timely acceptances beyond 32,768, and those payments are refunded | an independent trial (G2) | fixed | `TestTimelyAcceptancesAreKeptWhileTheLogIsSlow` |
+| [5021](5021-a-lagging-or-full-notary-drops-acceptances.md) | B | A notary that is far behind, or nearly out of disk, drops timely acceptances | a review of the fix for G2 | **open** | `TestAcceptancesThatWereConfirmedBeforeARationAreKept` |
 | [5030](5030-a-batch-confirms-an-acceptance-that-has-not-left.md) | B | A payment is refunded though its receiver's acceptance was confirmed seconds before the deadline | an independent trial (G3) | fixed | `TestNoCallConfirmsAnAcceptanceBeforeItHasLeft` |
+| [5031](5031-an-answer-is-lost-with-its-link.md) | B | A payment is refunded though its acceptance was confirmed, if that had yet to leave a wallet that dies | a review of the fix for G3 | **open** | `TestAnAcceptanceIsNotConfirmedWhileItWaitsForItsLinks` |
 | [5040](5040-a-connectors-totals-turn-negative.md) | B | A connector's status says that it has received and paid negative sums | an independent trial (G4) | fixed | `TestTotalsStayTrueBeyondSixtyFourBits` |
 | [5050](5050-a-retry-during-a-start-goes-round-the-lists.md) | C | A wallet that has just started pays through a refused connector, and the payment may be impossible to return | an independent trial (G5) | fixed | `TestARetryDuringAStartWaitsForTheListsAndBearsItsHoldersMark` |
 | [5060](5060-a-follower-far-behind-never-catches-up.md) | D | A distant replica that has missed 32 MiB of log never catches up, and one more failure stops the ledger | an independent trial (G6) | fixed | `TestADistantFollowerCatchesUpWithMoreLogThanALinkTakesAtOnce` |
+| [5070](5070-an-overloaded-wallet-pays-nothing.md) | D | An overloaded wallet stops paying, and uses up its orders' keys | an independent trial (G7) | **open** | `TestAnOverloadedWalletStillPaysAfterARestart` |
 | [5080](5080-a-clock-put-right-stops-the-committee.md) | D | A notary's clock is put right while another is down, and the committee stops for as long as the step | an independent trial (G8) | fixed | `TestAClockThatIsPutBackBetweenBlocksStopsNothing` |
+| [5090](5090-a-stuttering-destination-slows-an-account.md) | E | One stuttering destination slows an account's payments to other ledgers | an independent trial (G9) | **open** | `TestAStutteringDestinationLeavesAnAccountsOtherPaymentsPrompt` |
 | [5100](5100-a-slow-disk-keeps-the-lead.md) | E | A leader whose syncs take about a second keeps the lead for 20 s or more | an independent trial (G10) | fixed | `TestALeaderIsReplacedWhereverItsDiskLiesBetweenSlowAndHung` |
+| [5101](5101-a-slow-leader-outlasts-the-failover.md) | E | A leader whose syncs take about a second keeps the lead for up to 3 s | an independent trial (G10) | **open** | `TestALeaderWhoseSyncsTakeASecondIsReplacedWithinTheFailover` |
 | [5102](5102-late-acknowledgements-move-no-leader.md) | E | A leader that alone gets its followers' acknowledgements late keeps the lead | an independent trial (G10) | **open** | `TestALeaderThatAloneGetsItsAcknowledgementsLateHandsOver` |
+| [5110](5110-a-restarted-wallet-decodes-what-it-refuses.md) | E | A busy wallet that restarts can be out for half a minute or more | an independent trial (G11) | **open** | `TestAWalletThatIsNotServingRefusesABatchUndecoded` |
 | [5120](5120-a-wallet-has-a-notary-listed-as-missing.md) | E | One wallet has an honest notary listed as missing, and other wallets leave it | an independent trial (G12) | fixed | `TestBatchesThatOneWalletHidesFromAMemberAreNotShownToTheLedgers` |
 | [5121](5121-forged-answers-lengthen-the-beat.md) | E | One wallet's forged answers put the whole network on a long beat | an independent trial (G12) | fixed | `TestOnlyAnswersThatALedgerHasCountedLengthenTheBeat` |
 | [5130](5130-a-restarted-origin-claims-too-late.md) | A | A stalled connector loses a universal payment, though the sender's wallet is back in time | an independent trial (G13, K8) | fixed | `TestAnOriginThatIsBackJustBeforeAnExpiryClaimsInTime` |
+| [5131](5131-a-signature-gets-no-spare.md) | A | A stalled connector loses a universal payment if the receiver's wallet dies just after claiming it | a review of the fix for G13 | **open** | `TestAnOriginClaimsThoughTheReceiversWalletDiedBeforeTheNewsOfItsClaim` |
 | [5140](5140-a-replaced-standby-misses-payments-that-were-taken-over.md) | A | A connector loses a payment that it took over, though its other node is up and ready | an independent trial (G14) | fixed | `TestAReplacedNodeClaimsAPaymentThatItsPartnerTookOver` |
 | [5150](5150-a-list-lets-a-repeat-pay-again.md) | A | A repeated Open Payments call pays twice once a list has been asked for | an independent trial (G15, K16) | fixed | `TestARepeatPaysOnceThoughAListHasShownItsPayment` |
 | [5160](5160-a-price-with-a-slash-is-read-upside-down.md) | A | A price with a slash is read upside down | an independent trial (G16) | fixed | `TestAPriceIsReadExactlyAndOnlyOneWayUp` |
@@ -1180,17 +1187,45 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [5210](5210-the-desk-refuses-a-key-that-has-paid.md) | B | The desk refuses a key that has paid | an independent trial (G21) | fixed | `TestAKeyThatMayHavePaidIsNeverRefused` |
 | [5220](5220-one-payout-spends-anothers-money.md) | B | One payout spends another's money | an independent trial (G22) | fixed | `TestAPayoutLeavesAnothersMoney` |
 | [5230](5230-a-timeout-is-told-as-a-refusal.md) | B | A proxy's timeout is told as a refusal, and cash commands hide their key | an independent trial (G23) | fixed | `TestOnlyTheWalletsOwnRefusalSaysThatNothingWasDone` |
+| [5240](5240-a-signed-payment-is-said-to-await-its-receiver.md) | B | A payment is said to wait for a receiver who has signed, or has been paid | an independent trial (G24) | fixed | `TestAReceiverWhoHasSignedIsNotSaidToBeAwaited` |
+| [5241](5241-a-trace-cannot-say-who-is-awaited.md) | E | A trace cannot say whether the receiver or the notaries are awaited | an independent trial (G24) | **open** | `TestATraceSaysWhetherTheReceiverOrTheNotariesAreAwaited` |
+| [5250](5250-a-quiet-statement-behind-nginx-has-false-balances.md) | B | Behind nginx, the statement of a quiet, archived period has false balances | an independent trial (G25) | fixed | `TestAQuietArchivedPeriodHasItsBalancesBehindAProxy` |
+| [5260](5260-a-backward-period-has-a-false-balance.md) | B | A statement whose period ends before it begins has a false balance | an independent trial (G26) | fixed | `TestNoReportIsGivenOfAPeriodThatEndsBeforeItBegins` |
 | [5270](5270-search-denies-an-earlier-attempt.md) | B | A search denies an ID that the wallet gave out, once a second attempt has followed | CI, and an independent trial (G27, K17) | fixed | `TestTheIDThatAnOrderWasAnsweredWithFindsItAfterAnotherAttempt` |
 | [5271](5271-a-receivers-search-denies-an-accepted-payment.md) | B | A receiver's search denies a payment that it has accepted, until that ends | an independent trial (G27) | fixed | `TestAReceiverFindsAPaymentBetweenItsAnswerAndItsEnd` |
+| [5280](5280-a-filter-by-amount-misses-refunded-payments.md) | B | A search by amount misses refunded payments to other ledgers | an independent trial (G28) | **open** | `TestAFilterByAmountFindsARefundedPayment` |
+| [5281](5281-a-search-says-that-todays-payments-are-archived.md) | B | Once an old volume has been moved, a search misses today's payments | an independent trial (G28) | fixed | `TestASearchFindsWhatIsAtHandThoughAVolumeIsAway` |
+| [5290](5290-a-quote-denies-money-that-a-connector-has.md) | B | For 20 s after a top-up, quotes say that a connector lacks the money | an independent trial (G29) | **open** | `TestAQuoteCountsMoneyThatAConnectorHasJustBeenGiven` |
+| [5300](5300-a-takeover-brings-back-a-replaced-price.md) | B | A takeover brings back a price that the feed has replaced | an independent trial (G30, K19) | **open** | `TestATakeoverDoesNotBringBackAReplacedPrice` |
 | [5301](5301-a-limit-of-zero-is-no-limit.md) | B | A limit of zero is taken for no limit | an independent trial (G30) | fixed | `TestALimitOfZeroIsNotTakenForNone` |
+| [5310](5310-the-treasury-counts-reserved-money-twice.md) | B | A connector's treasury shows more money than an account has | an independent trial (G31) | fixed | `TestMoneyThatIsSetAsideCountsOnce` |
+| [5311](5311-hours-left-are-too-many-after-a-start.md) | B | For ten minutes after a start, a connector says that its money lasts too long | an independent trial (G31) | **open** | `TestAnAccountsHoursAreRightSoonAfterAStart` |
+| [5312](5312-the-book-gives-a-pooled-name-the-whole-pool.md) | B | The operator's book shows a bank's whole pool as one customer's money | an independent trial (G31) | fixed | `TestTheOperatorsBookGivesNoPooledNameThePoolsMoney` |
 | [5320](5320-an-early-webhook-is-lost-after-a-theft.md) | B | After a theft, a payment that ends just after the start never gets its webhook | an independent trial (G32) | fixed | `TestWhatEndsBeforeThePosterStartsIsPostedThoughAThiefWroteItOff` |
+| [5330](5330-a-paid-payment-shows-hops-as-never-locked.md) | B | The console can show a paid payment's hops as never locked | an independent trial (G33) | fixed | `TestAHopThatWasNotTracedIsNotCalledNeverLocked` |
+| [5331](5331-a-history-keeps-a-hidden-filter.md) | B | The console's history keeps a filter that it does not show | an independent trial (G33) | fixed | `TestAHistoryShowsTheFilterThatIsInForce` |
+| [5332](5332-a-history-stops-at-25-rows.md) | B | The console's history stops at 25 rows, and does not say so | an independent trial (G33) | fixed | `TestAHistorySaysThatThereAreOlderPayments` |
+| [5333](5333-a-blind-console-says-that-no-node-is-down.md) | B | A console that sees no nodes says that none is seen to be down | an independent trial (G33) | fixed | `TestAConsoleThatSeesNoNodesDoesNotVouchForThem` |
+| [5340](5340-the-form-for-counterparties-forgets-its-list.md) | C | The console's form for counterparties can wipe or invert a list | an independent trial (G34) | fixed | `TestAnUntouchedFormOfCounterpartiesChangesNothing` |
 | [5350](5350-a-customers-party-data-replaces-the-providers.md) | C | A customer's own party data replaces the provider's, and is never screened | an independent trial (G35) | fixed | `TestTheCoresDataBringsBackNoMemberOfTheCustomersThatItNeverSaw` |
+| [5360](5360-a-standby-serves-a-barred-wallet.md) | C | A standby serves a wallet that its connector has barred | an independent trial (G36, K27) | **open** | `TestATakeoverDoesNotServeABarredWallet` |
 | [5370](5370-verify-passes-a-receipt-under-a-revoked-key.md) | C | `relay verify` passes a made-up receipt under a revoked key | an independent trial (G37, K25) | fixed | `TestVerifyWarnsOfARevokedSigner` |
 | [5380](5380-a-providers-answer-fills-the-connectors-memory.md) | C | A provider's answer fills the connector's memory | an independent trial (G38) | fixed | `TestAProvidersAnswerIsBounded` |
 | [5390](5390-a-reading-token-checks-names.md) | C | A token that may only read checks names, and can stop a customer's named payments | an independent trial (G39) | fixed | `TestOnlyATokenThatMayPayAsksAboutAnotherProvidersCustomer` |
+| [5400](5400-a-report-blocks-the-operators-freeze.md) | D | A report that is left open in a pager blocks the operator's freezes | an independent trial (G40) | fixed | `TestAReportThatWaitsForItsReaderHoldsUpNoFreeze` |
 | [5410](5410-a-waiting-order-is-paid-without-the-required-data.md) | E | An order that was waiting is paid without the data that is now required | an independent trial (G41) | fixed | `TestARuleBindsAnOrderThatWasWaitingWhenItWasMade` |
 | [5411](5411-transfers-with-a-connector-are-not-screened.md) | E | Transfers between a connector and a customer are not screened, or exported for the regulator | an independent trial (G41) | **open** | `TestATransferToAConnectorIsScreenedAndExported` |
+| [5420](5420-an-old-disk-withdraws-a-connectors-pair.md) | E | An old disk, or a bad bit, withdraws a connector's pair until a person acts | an independent trial (G42) | **open** | `TestAnOldDiskWithdrawsNoPair` |
 | [5430](5430-a-renewed-certificate-stops-the-treasury.md) | E | A renewed certificate stops the treasury | an independent trial (G43) | fixed | `TestARenewedCertificateIsBelieved` |
+| [5431](5431-a-served-book-ignores-a-changed-key.md) | E | `relay book serve` stops answering after the operator's key is changed | an independent trial (G43) | **open** | `TestAServedBookOutlastsAChangeOfItsKey` |
+| [5432](5432-a-short-disk-refuses-a-trial-balance.md) | E | A ledger that is short of space refuses the day's trial balance | an independent trial (G43) | **open** | `TestAShortDiskRefusesNoTrialBalance` |
+| [5433](5433-sites-cannot-be-named-with-offline-identities.md) | E | `relay ledger replicas --site` is refused with `--identities` | an independent trial (G43) | fixed | `TestSitesAreNamedWithOfflineIdentities` |
+| [5440](5440-a-payroll-with-many-wrong-names-names-none.md) | E | A payroll with many wrong names hangs, and names no line | an independent trial (G44) | fixed | `TestWrongNamesAreListedThoughNoMoreCanBeChecked` |
+| [5441](5441-a-report-that-fails-says-only-eof.md) | E | A report that fails part of the way through says only "EOF" | an independent trial (G44) | **open** | `TestAReportOverAMissingVolumeSaysWhyItFails` |
+| [5450](5450-send-keeps-the-last-memo.md) | E | The console's Send page keeps the last payment's memo | an independent trial (G45) | fixed | `TestAMemoIsForOnePayment` |
+| [5451](5451-send-it-again-can-be-a-dead-end.md) | E | In the console, "Send it again" can be a dead end | an independent trial (G45) | **open** | `TestAnOrderInDoubtCanBeSentAgainBesideALikePayment` |
+| [5452](5452-the-console-leaves-the-book-out.md) | E | The console leaves the operator's book out, and does not say so | an independent trial (G45) | fixed | `TestAConsoleSaysWhyItHasNoBook` |
+| [5453](5453-unfreeze-hides-the-operators-freeze.md) | E | The console's Unfreeze does not say that the freeze is the operator's | an independent trial (G45) | fixed | `TestUnfreezeSaysThatTheFreezeIsTheOperators` |
 | [5460](5460-an-expulsion-lets-a-key-pay-twice.md) | A | Expelling a silent connector lets a lost order pay again, with no waiver | an independent trial (G46, K3) | fixed | `TestAnExpulsionEndsNoDoubtAboutALostKey` |
 | [5470](5470-paid-turns-refunded-when-a-waived-connector-returns.md) | A | A paid order turns into a refunded one when a waived connector returns | an independent trial (G47) | fixed | `TestAPaidOrderStaysPaidThoughItsLastHopWasRefundedAsInDoubt` |
 | [5480](5480-a-restore-discards-confirmed-fees.md) | A | After a restore, one change of fees deletes all the others, if the wallet's key was ever revoked | an independent trial (G48) | fixed | `TestARestoreKeepsTheFeesThatWereConfirmedAfterAnOldTheft` |
@@ -1209,13 +1244,57 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [6054](6054-upgrade-anyway-can-cost-a-connector.md) | A | An upgrade with `--upgrade-anyway` can cost a connector a universal payment | a review (K5) | **open** | `TestAnUpgradeOnTheOperatorsWordCostsNoConnectorAPayment` |
 | [6060](6060-refunded-turns-into-paid.md) | B | After a waiver or a dismissed doubt, an order that was told `refunded` can turn into `paid` | a review (K6) | **open** | `TestAnOrderThatWasDismissedAndToldRefundedIsNotThenPaid` |
 | [6070](6070-a-closing-that-is-repeated-twice.md) | B | If a lost closing is repeated twice, the account's true holder is refused its own payments | a review (K7) | **open** | `TestAHolderKeepsItsPaymentThoughALostClosingIsRepeatedTwice` |
+| [6090](6090-a-flood-can-make-a-claim-late.md) | A | A flood on a starved ledger can still make a connector's claim late | a review (K9) | **open** | `TestHundredsOfMembersCannotRobAConnector` |
+| [6100](6100-a-slow-line-loses-claims.md) | A | A connector loses universal payments if its line suddenly slows while many are open | a review (K10) | **open** | `TestManyClaimsCrossALineThatFallsToTheStatedSlowest` |
+| [6120](6120-a-slewed-lone-clock-expires-escrows.md) | A | A lone replica whose clock runs fast expires escrows early | a review (K12) | **open** | `TestALoneClockThatIsSlewedWithItsUptimeCutsShortNoEscrow` |
 | [6130](6130-a-wiped-notary-misses-retired-committees.md) | E | A notary that has lost its folder may copy the closings of only some 500 retired committees until it starts again | a review (K13) | **open** | `TestAMemberThatLosesItsFolderHearsOfEveryRetiredCommitteeAtOneStart` |
 | [6140](6140-an-untraced-double-payment-in-ci.md) | A | CI once reported a double payment after a restore of two ledgers, and its record is lost | CI (K14) | **open** | `lab/check/setbacks.py --seed 4 --seconds 1 --rate 30 --only restore:B+C:2` |
+| [6180](6180-a-key-in-a-path-can-name-another-payment.md) | B | Behind nginx, a key in the path can be denied, or show another payment | a review (K18) | **open** | `TestAKeyInAPathIsNeverTakenForAnother` |
+| [6200](6200-a-wrong-clock-still-gives-false-reasons.md) | B | A wrong clock can have a timely order refused, or an honest connector blamed | a review (K20) | **open** | `TestAWrongClockGivesNoFalseReason` |
+| [6210](6210-refunded-is-said-of-an-order-that-locked-nothing.md) | B | An order that locked nothing can end as `refunded` | a review (K21) | **open** | `TestAnOrderThatLockedNothingIsRefusedEvenAfterARestart` |
+| [6220](6220-too-expensive-while-a-connector-is-awaited.md) | B | An order is refused as `too_expensive` while a cheaper connector's prices are awaited | a review (K22) | **open** | `TestAnOrderIsNotTooExpensiveWhileACheaperConnectorIsAwaited` |
 | [6230](6230-verify-passes-without-the-last-volumes.md) | B | `relay archive verify` passes an archive that lacks its last volumes | a review (K23) | fixed | `TestAnArchiveThatLacksItsLastVolumeDoesNotPass` |
+| [6240](6240-the-audit-log-can-miss-a-revocation.md) | B | The audit log can lack a revocation, or list a deed that never happened | a review (K24) | **open** | `TestTheAuditLogHasARevocationThatWasMadeOnAShortDisk` |
+| [6260](6260-an-expulsion-does-not-spread.md) | C | An expelled firm stays in wherever its expulsion was not installed | a review (K26) | **open** | `TestAnExpelledFirmIsSoonOutAtEveryMember` |
+| [6280](6280-a-lost-disk-forgets-identities.md) | C | The keeper can pass an impostor for a known firm, at a node that has lost its disk | a review (K28) | **open** | `TestTheKeeperCannotPassForALedgerAtANodeThatHasLostItsDisk` |
+| [6290](6290-anyone-learns-which-accounts-exist.md) | C | Anyone can learn which accounts exist at a wallet | a review (K29) | **open** | `TestAStrangerCannotTellWhichAccountsExist` |
+| [6291](6291-a-replayed-request-shows-its-answer.md) | C | A replayed Open Payments request shows its answer | a review (K29) | **open** | `TestAReplayedReadShowsNothing` |
+| [6292](6292-many-addresses-take-the-strangers-room.md) | C | Some 270 addresses can take all the room for Open Payments clients | a review (K29) | **open** | `TestSomeHundredsOfAddressesCannotTakeEveryStrangersRoom` |
+| [6300](6300-a-crash-hangs-on-its-report.md) | D | A node that crashes can hang on its own report | a review (K30) | **open** | `TestANodeThatCrashesEndsThoughItHasNotSeenItsLogStall` |
+| [6310](6310-a-node-that-restarts-alone-refuses-short-gaps.md) | E | A connector that restarts alone refuses universal payments that were planned before | a review (K31) | **open** | `TestANodeThatRestartsAloneKeepsItsShortGap` |
+| [6320](6320-a-proxy-hides-a-cut.md) | E | Behind some proxies, a cut link takes up to 6 s to notice | a review (K32) | **open** | `TestACutThatAProxyHidesIsGoneRoundWithinASecond` |
 | [6330](6330-a-freeze-in-mid-call-holds-a-payouts-money.md) | E | A freeze in the middle of a payout holds its money in the treasury account | an independent trial (K33) | limit | `TestAFreezeInMidCallHoldsOnePayoutsMoneyUntilItIsLifted` |
+| [6340](6340-a-replayed-listing-hides-a-cheap-connector.md) | E | A hostile wallet can hide a cheap connector with an old listing | a review (K34) | **open** | `TestAListingThatIsShownAgainAfterItsWrongDateHidesNoConnector` |
+| [6350](6350-a-first-search-takes-minutes.md) | E | The first search of a large account takes minutes, after every start | a review (K35) | fixed | `TestASearchReadsOnlyMarksAndPausesWithoutSkipping` |
+| [6360](6360-a-slow-machine-makes-payments-late.md) | E | With one slow leader, wallet or notary, many payments take over a second | a review (K36) | **open** | `TestPaymentsArePromptSoonAfterAMachineTurnsSlow` |
 | [6380](6380-an-escrow-in-doubt-stays-locked.md) | E | After a restore, a universal escrow stays locked past its expiry until the operator acts | a review (K38) | **open** | `TestADeclinedUniversalEscrowThatARestoreHoldsAgainIsRefundedByItsExpiry` |
+| [6400](6400-a-dropped-voter-stops-the-ledger.md) | D | An entry that drops a voter outright can stop the ledger | a review (K40) | **open** | `TestAnEntryThatDropsAVoterAndOneFaultDoNotStopTheLedger` |
 | [7000](7000-torn-disks-on-a-starved-machine.md) | E | On a starved machine, six power cuts in a row become one outage that outlasts a deadline, and timely acceptances are refunded | a review | **open** | `TestTornDisksLoseNothingOnAStarvedMachine` |
+| [7011](7011-a-hung-leader-beside-a-near-follower-is-replaced-late.md) | E | A hung leader with one near follower and one far is replaced after the published failover | an independent trial (V1) | fixed | `TestAHungLeaderWithANearFollowerAndAFarOneIsReplacedWithinTheFailover` |
+| [7012](7012-a-slow-disk-keeps-the-lead-after-a-planned-restart.md) | E | After a planned restart, a new leader with a slow disk keeps the lead for a minute | an independent trial (V2) | fixed | `TestALeaderWithASlowDiskHandsOverSoonAfterAPlannedRestart` |
+| [7013](7013-the-lead-goes-round-among-distant-disks-that-stall.md) | E | The lead goes round without end among distant replicas whose disks stall by turns | an independent trial (V3) | **open** | `TestDistantDisksThatStallByTurnsMoveTheLeadOnceAtMost` |
+| [7014](7014-removing-lacks-forgets-what-is-being-fetched.md) | A | Removing `.lacks` by the guide ends a new replica's fetch, and `may-stop` lets the other copies go | a review, in an independent trial | fixed | `TestRemovingTheListOfWhatIsLackingWaivesNothingThatIsBeingFetched` |
 | [7050](7050-a-provider-aims-the-treasury.md) | C | A provider aims the treasury at the connector's own machine | a review | fixed | `TestAProviderCannotAimTheTreasuryAtItsOwnMachine` |
+| [7061](7061-a-large-payout-is-not-put-back.md) | E | A payout of nearly all a connector's money is not put back | an independent trial | fixed | `TestAPayoutOfNearlyAllTheMoneyIsPutBack` |
+| [7062](7062-a-new-payout-loses-its-money-to-a-lost-one.md) | B | After a restore, a new payout fails because a lost one has taken its money | an independent trial | fixed | `TestANewPayoutWaitsForTheMoneyThatALostOneHasTaken` |
+| [7063](7063-a-mistyped-payout-is-unavailable-for-ever.md) | E | A mistyped payout is `unavailable` for ever | an independent trial | fixed | `TestMoneyThatWasBroughtOnlyForARestoreLeavesNoDoubt` |
+| [7064](7064-a-payout-repeated-after-the-horizon-is-too-old.md) | B | A payout that was never made is `too_old` if it is repeated much later | an independent trial | fixed | `TestAPayoutWithAPlainKeyIsPaidThoughItsSweepIsBeyondTheHorizon` |
+| [7065](7065-verify-passes-a-receipt-from-within-a-theft.md) | C | `relay verify` passes a receipt from within a theft whose time was corrected | an independent trial | fixed | `TestATheftIsDatedByTheEarliestWordOfIt` |
+| [7066](7066-commands-get-no-refusal-while-a-node-is-cut-off.md) | E | While a wallet's first node is cut off, commands never get a refusal | an independent trial | fixed | `TestANewClientGetsARefusalThoughTheFirstNodeIsCutOff` |
+| [7067](7067-verify-counts-a-stolen-notary-twice.md) | E | `relay verify` fails a good receipt because it counts one stolen notary twice | an independent trial | fixed | `TestANotaryThatTwoDirectoriesRevokeCountsOnce` |
+| [7068](7068-a-dry-run-passes-a-price-that-the-payout-refuses.md) | E | A payout's `--dry-run` shows a price that the payout then refuses | a review | fixed | `TestAQuoteIsRefusedAsItsPayoutWouldBe` |
+| [7069](7069-a-treasurers-life-waits-for-a-frozen-payers-break.md) | E | A test's operator waits for ever for a frozen payer's break | a review | fixed | `TestATreasurersLife` |
+| [7112](7112-a-brief-freeze-makes-a-break-unpayable.md) | E | A freeze, though lifted at once, makes an honest connector's break unpayable | an independent trial | fixed | `TestAKeyThatHasPaidAgainHasItsConnectorPaidWhateverElseHappens` |
+| [7113](7113-a-frozen-payers-lost-payment-pays-twice.md) | A | A frozen payer's lost payment can only be dismissed, and its key then pays again | an independent trial | fixed | `TestATrueHopThatNobodyWitnessesGoesBackAfterTheFreeze` |
+| [7115](7115-a-dead-replica-lets-a-frozen-connector-pay.md) | C | With a replica dead at the upgrade, a frozen connector still empties its account | an independent trial | fixed | `TestAFrozenPayersHopIsHeldBackWhileADeadReplicaKeepsAnEarlierFormat` |
+| [7116](7116-an-earlier-break-outruns-a-freeze.md) | C | Until a ledger has switched to format 4.4, a break from before a freeze still takes the frozen account's income | a review | **open** | `TestAnEarlierBreakTakesNoFrozenIncomeAtFormat43` |
+| [7131](7131-a-paid-bill-shows-nothing-while-volumes-are-away.md) | B | A paid bill shows that it has received nothing, while old volumes are away | an independent trial | fixed | `TestVolumesThatAreAwayHoldUpOnlyWhatIsOlderThanTheCount` |
+| [7134](7134-two-restores-hide-an-open-payment.md) | A | Two restores hide an Open Payments payment that was put back, and its repeat pays again | an independent trial | fixed | `TestPaymentsThatWerePutBackAreCountedThoughTheBackupIsOlderThanTheCount` |
+| [7136](7136-a-backup-passes-without-a-volume.md) | E | A backup passes though the store has lost every object of a volume | an independent trial | fixed | `TestABackupDoesNotCountWhileAListedVolumeLacksItsFiles` |
+| [7137](7137-a-statement-searches-hours-of-volumes.md) | E | A statement can take minutes after a restore, if the archive has many small volumes in a store | an independent trial | **open** | `TestAnOldSlotIsNotSoughtInEveryVolumeOfTheHoursBeforeIt` |
+| [7138](7138-new-bills-wait-for-old-volumes.md) | B | New bills show that they have received nothing, while volumes from a pause in Open Payments are away | a review | fixed | `TestABillIsCountedBeyondVolumesThatTheCountWaitsFor` |
+| [7139](7139-a-bill-omits-a-payment-in-a-volume-that-is-away.md) | B | A bill shows too little while its payment is in a volume that is away | a review | **open** | `TestABillDoesNotShowTooLittleWhileItsPaymentIsInAVolumeThatIsAway` |
+| [7140](7140-a-local-networks-settings-race-with-its-files.md) | E | A local network's settings are changed while its files are being written | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
 | [7150](7150-a-payment-matches-a-thiefs-name.md) | C | After a theft, a payment that names its receiver is offered to an account with a name that the thief wrote | a review | fixed | `TestANamedPaymentWaitsWhileItsReceiversNameIsSuspended` |
 | [7160](7160-paid-past-an-expired-hop-turns-refunded.md) | B | A universal order that was told `paid` turns `refunded` after a restore, if a middle hop had expired | CI | **open** | `TestAPaidOrderWhoseMiddleHopExpiredIsNotRefundedAfterARestore` |
 | [7200](7200-a-list-waits-for-a-lost-wake.md) | D | An Open Payments list now and then times out at a quiet wallet | a review | fixed | `TestAReadOfTheShelfIsSentThoughItsRoundBringsTheAnswerToAWrite` |
@@ -1249,9 +1328,19 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7410](7410-a-shelved-bill-stays-in-doubt.md) | E | After a wallet's key is revoked, an old bill stays in doubt for good | an independent trial | fixed | `TestShelvedBillsCanBeConfirmedAfterATheft` |
 | [7411](7411-bank-check-fails-a-core-that-answers-pending.md) | E | `relay bank check` fails a core that answers `pending` | an independent trial | fixed | `TestACoreMayAnswerPendingBeforeItDecides` |
 | [7412](7412-a-lost-offer-is-never-ended-at-the-hub.md) | E | After a gateway loses its database, its hub is not told that some offers have failed | an independent trial | fixed | `TestAnOfferThatTheRowsHaveLostIsEndedAtTheHub` |
+| [7421](7421-a-pooled-orders-changed-data-is-paid-unscreened.md) | C | A pooled order's changed sender data is paid unscreened | an independent trial | fixed | `TestAReservedOrdersChangedDataIsScreenedAndKeepsTheCores` |
+| [7423](7423-bank-check-passes-a-core-that-misorders.md) | E | `relay bank check` passes a core that carries out calls out of order | an independent trial | fixed | `TestACoreThatPutsOffANewReserveBreaksTheRuleOfOrder` |
+| [7424](7424-removed-data-goes-with-a-waiting-order.md) | E | Data that a provider has removed still goes with a waiting order | an independent trial | fixed | `TestDataThatIsRemovedDoesNotGoWithAWaitingOrder` |
+| [7425](7425-a-return-of-a-return-is-an-invalid-message.md) | B | A hub gets an invalid pacs.008 when a wallet sends its return back | an independent trial | fixed | `TestAReturnOfAReturnIsKnownWhateverItsPartyDataSays` |
+| [7426](7426-a-return-of-a-return-is-declined-after-a-rebuild.md) | B | After a rebuild, a return of a return is declined by a hub that never saw it | an independent trial | fixed | `TestAReturnOfAReturnIsKnownWhateverItsPartyDataSays` |
+| [7427](7427-after-a-theft-a-gateway-needs-old-volumes-again.md) | D | After a theft, an idle gateway needs old volumes of the archive again | an independent trial | **open** | `TestACoreIsToldHowFarItHasEveryPaymentAfterATheftThoughAVolumeIsAway` |
+| [7428](7428-a-return-of-a-plain-transfer-has-the-wrong-words.md) | E | A hub's return of a plain transfer is refused with the wrong words | an independent trial | fixed | `TestAReturnOfAPlainTransferIsRefusedWithThatCause` |
 | [7500](7500-a-wallets-repeats-rob-a-connector.md) | A | A wallet's repeated records stall its ledger, and an honest connector loses money | an independent trial | fixed | `TestCommandsThatNameOldEscrowsKeepEveryRoundShort` |
 | [7501](7501-repeats-of-old-orders-stall-a-busy-ledger.md) | D | Repeats of old orders stall a busy ledger, and put its wallet out | an independent trial | fixed | `TestCommandsThatNameOldEscrowsKeepEveryRoundShort` |
 | [7502](7502-a-confirmed-order-hangs-on-a-full-disk.md) | D | A confirmed order neither ends nor can be read while its ledger is short of disk | an independent trial | fixed | `TestALedgerAtItsFloorEndsAnOrderThatItsWalletHasConfirmed` |
 | [7503](7503-a-busy-ledger-that-is-restored-never-opens.md) | D | A busy ledger that is restored never opens | an independent trial | fixed | `TestCommandsThatAShutLedgerRefusesDoNotHoldUpAWalletsRows` |
+| [7550](7550-the-regulators-export-alters-party-data.md) | B | The regulator's export alters party data | an independent trial | fixed | `TestTheRegulatorsExportKeepsTheValuesOfPartyData` |
+| [7650](7650-a-reload-passes-with-a-revocation-unheard.md) | C | After a theft, `relay admin reload` exits 0 though the revocation has reached nobody | an independent trial | **open** | `TestAReloadDoesNotPassWhileARevocationHasReachedNobody` |
+| [7651](7651-timely-acceptances-are-refunded-untraced.md) | B | Some timely acceptances are refunded, for reasons that were not traced | an independent trial | **open** | `TestABurstOfAcceptancesASecondBeforeOneDeadlineIsPaid` |
 
 <!-- lab/bugs/list ends here. -->
