@@ -143,3 +143,36 @@ func TestARecordCannotBeALaterAttempt(t *testing.T) {
 	later.Attempt = 1
 	newCluster(t, 1, 0).up().member("wallet").want(protocol.Malformed, &protocol.Receive{Records: []protocol.Void{{Slot: later}}})
 }
+
+func TestShowingAWalletNewEscrowsReadsNoneOfItsOldRecords(t *testing.T) {
+	slow.Medium(t)
+	t.Parallel()
+	const history, flood = 10_000, 512
+	c := newCluster(t, 1, 0)
+	c.options.CheckpointBytes, c.options.ChunkBytes, c.trace = 1<<20, 512<<10, nil
+	c.up()
+	wallet, deadline := c.member("wallet"), c.now.Add(time.Hour)
+	var escrows []*protocol.Prepare
+	for n := range history {
+		p := escrow(protocol.Universal, slot("1", n), "2", deadline)
+		p.Amount, p.Terms.Deadline = 1, deadline.Add(-time.Duration(n)*ms)
+		escrows = append(escrows, p)
+		record := &protocol.Void{Slot: p.Terms.ID().Record("2"), Note: bytes.Repeat([]byte{protocol.RecordMark, byte(n)}, protocol.MaxNote/2)}
+		if n%100 == 99 {
+			wallet.ok(record)
+		} else {
+			wallet.do(record, func(*protocol.Reply) {})
+		}
+	}
+	c.pass(time.Second)
+	recorded := 0
+	wallet.watch(protocol.Watch{After: protocol.Present, Places: 1}, func(m *protocol.Changes) { recorded += len(m.Recorded) })
+	c.await("the stream", time.Minute, wallet.client.Live)
+	var commands []wire.Value
+	for _, n := range c.random.Perm(history)[:flood] {
+		commands = append(commands, escrows[n])
+	}
+	if _, most := c.askAll(commands); recorded != flood || most[c.leader()] > 1<<20 {
+		t.Errorf("it is told of %d records, and the leader loads %d KB in a round", recorded, most[c.leader()]>>10)
+	}
+}

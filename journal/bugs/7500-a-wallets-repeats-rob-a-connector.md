@@ -30,6 +30,6 @@ A record that is a later attempt is refused as malformed, since no wallet sends 
 **Cost.** The leader asks the index once more for each slot. `lab/cost` counts no more digests for an atomic payment, 35.5 against 35.0 for a universal one, and under 1% more bytes allocated.
 In two pairs of short runs of `small` by turns, on a busy machine, the ledgers took 386 and 432 µs of CPU for a payment, against 398 and 419. That is within their noise.
 
-**Not covered.** A leader still looks for a payment's record when it shows its wallet a new escrow, and that is not charged. It reads something only if the wallet has recorded those terms before, and each look takes a new escrow. We did not try that.
+**Left out.** A leader also read a payment's record when it showed its wallet a new escrow. That was [7511](7511-new-escrows-stall-the-leader.md).
 
 **Why it was missed.** The simulator's cores take no time, and its histories fit in memory. `lab/flood` sends fresh slots, or the same few. `lab/life`, `lab/check` and the audit have no dishonest wallet on a large history. The new test counts the bytes that each round loads: up to 131 MB without the fix, and under 32 MB with it.

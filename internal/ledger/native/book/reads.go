@@ -157,13 +157,15 @@ func (b *Book) Totals() (issued, available, held protocol.Amount) {
 	return b.issued, b.available, b.held
 }
 
-// HasRecord reports whether an escrow's payee has recorded its payment, for this escrow or for another.
-func (b *Book) HasRecord(e *protocol.Escrow) bool {
+// MayHaveRecord is false if an escrow's payee has not recorded its payment, for this escrow or for another.
+// It asks only the index, since a record may take a megabyte to read, and a leader asks as it applies each new escrow.
+func (b *Book) MayHaveRecord(e *protocol.Escrow) bool {
 	var payment protocol.PaymentID
 	if h := b.Holding(e.ID); h != nil && &h.Escrow == e {
 		payment = h.Payment()
 	} else {
 		payment = e.Terms.ID()
 	}
-	return b.Kept(payment.Record(e.Payee).On(b.ledger), false) != nil
+	id := payment.Record(e.Payee).On(b.ledger)
+	return b.Holds(id) || b.store.MayHave(id, 0)
 }

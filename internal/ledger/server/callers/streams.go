@@ -244,7 +244,7 @@ func (cs *Set) show(c *Caller, p party, e *protocol.Escrow, place *int32) int {
 	urgent := !c.Connector && !c.Waits || p.payee && e.State == protocol.Prepared ||
 		p.payer && e.State != protocol.Prepared && e.Terms.Mode == protocol.Universal
 	m := cs.changes(c, urgent && !(c.Waits && e.Expiry.Sub(cs.now) > spareTime))
-	if c.Wallet && p.payee && e.State == protocol.Prepared && e.Cursor > s.After && cs.book.HasRecord(e) {
+	if c.Wallet && p.payee && e.State == protocol.Prepared && e.Cursor > s.After && cs.book.MayHaveRecord(e) {
 		m.Recorded = append(m.Recorded, e.Terms.ID())
 	}
 	s.quiet.add(e)
