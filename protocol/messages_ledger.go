@@ -142,7 +142,7 @@ type Changes struct {
 	Seals  []Seal
 	// Done has tags, as varints. Each stands for a Reply with no refusal and no body, which follows these changes.
 	Done []byte
-	// Recorded tells the ledger's wallet which of these payments have a record already, if their last hops are held, and newer than the Watch's After.
+	// Recorded tells the ledger's wallet which of these payments may have a record already, if their last hops are held, and newer than the Watch's After.
 	Recorded []PaymentID
 	// Missed says that the stream's cursor was beyond the horizon. It has skipped to the floor, and shows every held escrow again.
 	// An escrow that the watcher took for held may have settled, and no change will say so.
@@ -244,7 +244,7 @@ type Void struct {
 	Note []byte
 	// Deadline, unless zero, is that of the payment that the slot is for. A ledger forgets the slots that are
 	// no order's, so once its floor has passed this it answers TooOld, and does not take the slot for empty.
-	// A wallet gives one for an order only if it has confirmed that. A ledger then takes the Void though it is short of space.
+	// A wallet gives one for an order only if it has confirmed that, or sent its Locks. A ledger then takes the Void though it is short of space.
 	Deadline Instant
 }
 

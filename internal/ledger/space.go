@@ -128,7 +128,7 @@ func (l *leader) freezes(m *protocol.Administer, level space.Level) bool {
 		m.Payer == protocol.Mint && !l.book.FrozenByOperator(m.Account))
 }
 
-// endsTakenOrder reports whether a wallet's Void is the end of an order that it has confirmed. That of any other order has no deadline.
+// endsTakenOrder reports whether a wallet's Void is the end of an order that it has confirmed, or sent Locks for. That of any other order has no deadline.
 func endsTakenOrder(m *protocol.Void) bool {
 	return m.Deadline != 0 && len(m.Note) > 0 && m.Note[0] != protocol.RecordMark && m.Note[0] != protocol.InscriptionMark
 }

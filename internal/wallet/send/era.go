@@ -84,6 +84,7 @@ func (s *Sender) takeAgain(old *payment) *payment {
 	locked := old.Locked || old.saved != nil // Then it cannot be called refused.
 	p := s.take(first, note{Order: old.Order, Deal: old.Deal, Deadline: old.Deadline, MaxLock: old.MaxLock, Locked: locked})
 	p.ordered, p.unattended, p.serial = old.ordered, old.unattended || old.saved != nil, true
+	p.locksLeft = old.locksLeft
 	if old.keeping >= writing {
 		p.keeping = writing // Its row may have been lost, so its callers wait for its slot.
 	}

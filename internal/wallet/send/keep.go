@@ -134,7 +134,7 @@ func (s *Sender) keep(orders []*payment) {
 	var keeping []*payment
 	for _, p := range orders {
 		if p.saved == nil && p.stage != ended {
-			p.keeping, keeping = writing, append(keeping, p)
+			p.keeping, p.awaitsRow, keeping = writing, true, append(keeping, p)
 		}
 	}
 	if len(keeping) == 0 {
@@ -147,13 +147,15 @@ func (s *Sender) keep(orders []*payment) {
 		return nil
 	}, func(err error) {
 		for _, p := range keeping {
-			switch {
+			switch p.awaitsRow = false; {
 			case p.keeping != writing:
 			case err == nil:
 				p.keeping = kept
 				s.answerWaiters(p)
 			case errors.Is(err, protocol.OverLimit), errors.Is(err, protocol.DiskFull):
 				p.keeping = vetting // There is no row, and no room for one. Its callers wait for its slot.
+			case errors.Is(err, protocol.Busy):
+				p.keeping = unkept // The write never left, and is tried again.
 			default:
 				p.keeping, p.unattended = unkept, true // There may be a row, so it must not be forgotten.
 			}

@@ -129,7 +129,7 @@ func (s *Sender) sendLocks(p *payment) {
 	for _, lock := range p.unsent {
 		// Once the sender's escrow is there, the first connector has that.
 		if p.stage == preparing || lock.In != p.Hops[0] {
-			p.sent, p.Locked = true, true
+			p.sent, p.Locked, p.locksLeft = true, true, true
 			s.out.Send(lock.In.Payee, lock)
 		}
 	}

@@ -44,6 +44,8 @@ type payment struct {
 	overtaken   bool           // It had been shown when a restore came.
 	forgone     bool           // Its Prepare must not be repeated. See lost_refund.go.
 	keeping     keeping
+	awaitsRow   bool // Its row is on its way to our ledger, which may refuse it. So nobody has been told that it was taken.
+	locksLeft   bool // We have sent Locks for it. Locked is also set when another process only may have.
 	reading     bool // For waiters.
 	confirming  bool // Our term, for waiters.
 	obstacles   obstacles

@@ -67,7 +67,7 @@ type Sender struct {
 		note   []byte
 	}
 
-	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
+	diskFull protocol.Instant // When our ledger last refused a slot for want of space. Zero once it has had space again.
 
 	era       protocol.EraID // Of our ledger, as of the last round.
 	lapses    int            // Of its stream. Each needs another sweep.

@@ -72,6 +72,9 @@ type preparation struct {
 }
 
 func (w *preparation) Replied(r *protocol.Reply) {
+	if s := w.sender; s.diskFull != 0 && r.Refusal == protocol.OK && r.Body == nil && s.now.Sub(s.diskFull).Abs() >= shortFor {
+		s.diskFull = 0
+	}
 	if !w.ticket.stale() {
 		w.sender.prepared(w.ticket.payment, r)
 	}
@@ -151,7 +154,8 @@ func (s *Sender) void(p *payment) {
 	}
 	p.Locked = p.Locked || s.mayPredate(p) || s.Restores.Order(&p.note, p.slot.Time)
 	void := &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}
-	if p.unattended || p.keeping >= writing { // It was taken, so it must end even if its key has since become too old, or the disks are short.
+	// It was taken, or has locked money, so it must end even if its key has since become too old, or the disks are short.
+	if p.unattended || p.keeping >= writing && !p.awaitsRow || p.locksLeft && p.saved == nil {
 		void.Deadline = min(cmp.Or(p.slot.Time, s.now), s.now)
 	}
 	s.home.Request(void, p.ticket().reply(s.voided))
@@ -235,10 +239,9 @@ func (s *Sender) noteSpace(r *protocol.Reply) {
 	}
 }
 
-// shortOfSpace reports whether our ledger has lately had no space for a slot.
-func (s *Sender) shortOfSpace() bool {
-	return s.diskFull != 0 && s.now.Sub(s.diskFull).Abs() < shortFor
-}
+// shortOfSpace reports whether our ledger has had no space for a slot, and has yet to make an escrow some time after that.
+// Time alone must not end it, since an order that locks at once is written down however short the disks are.
+func (s *Sender) shortOfSpace() bool { return s.diskFull != 0 }
 
 // inSlot acts on the attempt that a reply found in a slot, if it found one.
 func (s *Sender) inSlot(r *protocol.Reply) bool {

@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/storage/space"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/send/blame"
+	"example.com/relay/internal/wallet/slots"
 	"example.com/relay/protocol"
 )
 
@@ -174,5 +177,66 @@ func TestOnlyTheVoidOfAnOrderThatWasTakenHasADeadline(t *testing.T) {
 		if _, voids := asked[*protocol.Void](c); len(voids) != 1 || (voids[0].Deadline != 0) != taken {
 			t.Errorf("taken %v: it sends %+v", taken, voids)
 		}
+	}
+}
+
+// onlyVoid returns the one Void that the last round sent.
+func (c *counter) onlyVoid() *protocol.Void {
+	c.T.Helper()
+	_, voids := asked[*protocol.Void](c)
+	if len(voids) != 1 {
+		c.T.Fatalf("it sent %d voids", len(voids))
+	}
+	return voids[0]
+}
+
+func TestAnOrderWhoseRowIsOnItsWayDoesNotPassForConfirmed(t *testing.T) {
+	for _, level := range []space.Level{space.Ample, space.AtFloor} {
+		c := newCounter(t)
+		c.Round("B/wallet", node.Down{})
+		answer := c.batch(spaceOrder)
+		c.At(keepBatchAfter)
+		c.find(keepBatchAfter)
+		c.shelf.Disk = level
+		c.close(c.payments[slots.Key{Sender: "0", Digest: protocol.KeyOf("k")}], failure{Refusal: protocol.NoRoute})
+		if c.At(keepBatchAfter); c.onlyVoid().Deadline != 0 {
+			t.Fatal("its Void has a deadline before its row is saved")
+		}
+		c.refuseVoid()
+		c.shelf.commit()
+		saved := level == space.Ample
+		if c.At(2 * voidAgain); (c.onlyVoid().Deadline != 0) != saved {
+			t.Fatalf("with its row saved %v, it sends %+v", saved, c.onlyVoid())
+		}
+		if c.refuseVoid(); *answer == nil || (len(*answer) == 0) != saved || (len(c.payments) == 1) != saved {
+			t.Errorf("with its row saved %v, the answer is %v, and the wallet keeps %d payments", saved, *answer, len(c.payments))
+		}
+	}
+}
+
+func TestAnOrderWhoseLocksHaveLeftEndsOnAShortDiskAndNoOtherLocksAtOnce(t *testing.T) {
+	c := newFarCounter(t)
+	// order returns the tag of a new order's Prepare, and whether its Locks have left without waiting for that.
+	order := func(key string) (uint64, bool) {
+		o := client.Order{Key: key, Sender: "A:0", Receiver: "B:0", Amount: 10, MaxCost: 2000, Mode: client.Atomic, Deadline: c.now.Add(brief / 2).Time()}
+		c.PayFor(nil, o, func(client.Payment, *client.Error) {})
+		c.Round("")
+		tags, _ := asked[*protocol.Prepare](c)
+		return tags[0], c.answerReads(100, nil) > 0
+	}
+	tag, locked := order("first")
+	c.Round("A/0", &protocol.Reply{Tag: tag, Refusal: protocol.DiskFull})
+	if void := c.onlyVoid(); !locked || void.Deadline == 0 {
+		t.Fatalf("locked %v, it sends %+v", locked, void)
+	}
+
+	// Each order that locked at once would be written below the floor, so time alone must not bring that back.
+	c.diskFull = c.now.Add(-2 * shortFor)
+	if !c.shortOfSpace() {
+		t.Error("it would lock at once, with no sign of space")
+	}
+	(&preparation{sender: c.Sender, ticket: ticket{payment: &payment{visits: 1, attempts: 1}}}).Replied(&protocol.Reply{})
+	if c.shortOfSpace() {
+		t.Error("it is still short of space after the ledger has made an escrow")
 	}
 }
