@@ -11,6 +11,7 @@
 **Cause.** A leader tells its wallet whether a new escrow's payment has a record already. It read the record to find out, which loads a block and a whole entry, as it applied the command and at no charge. [7500](7500-a-wallets-repeats-rob-a-connector.md) named this path, and left it untried.
 
 **The fix.** The leader asks only the index. That never misses a record. If two keys of the index collide, it names a payment that has none, and the wallet then only shows that offer without a ticket.
+With the fix, one run of the same trial had no election and no loss.
 
 **Not chosen.** To charge the reading, as for a repeat, would keep a read whose contents nobody uses.
 
