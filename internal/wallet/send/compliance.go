@@ -37,7 +37,8 @@ func (s *Sender) identify(p *payment) failure {
 
 // saltOf depends on what the rows had, so that a later process can tell whether a note's data is out of date.
 func (s *Sender) saltOf(p *payment, data string) protocol.Hash {
-	return s.config.Key.Secret("salt of attached party data", &p.Order.Sender, &p.Order.Key, new(data+p.originator))
+	salt := s.config.Key.Secret("salt of attached party data", &p.Order.Sender, &p.Order.Key, &data)
+	return protocol.Digest("salt with its data's source", &salt, &p.originator)
 }
 
 // misidentified reports whether the provider's data about a sender, or its need for some, has changed since the order passed its checks.
