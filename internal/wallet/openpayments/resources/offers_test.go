@@ -262,8 +262,14 @@ func TestAnAcceptedOfferKeepsItsBillFromPerishing(t *testing.T) {
 		time.Sleep(3 * records.Grace)
 		half.State = client.Paid
 		b.ended = []client.Event{{Payment: half}}
-		if b.work(b.s, time.Second); b.bill(id).Received != 100 {
-			t.Errorf("the bill is %+v", b.bill(id))
+		b.work(b.s, time.Second)
+		var bill *Bill
+		recalled, err := b.s.RecallBill(b.Context(), id) // Once it is counted it may be shelved.
+		if err == nil {
+			err = b.s.rows.Read(recalled, func(v state.View) (err error) { bill, err = LoadBill(v, id); return err })
+		}
+		if err != nil || bill.Received != 100 {
+			t.Errorf("the bill is %+v (%v)", bill, err)
 		}
 	})
 }
