@@ -3,12 +3,10 @@ package book
 import (
 	"testing"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 func TestADismissedHopOfALostAccountKeepsItsKeyFromPaying(t *testing.T) {
-	bugs.Open(t, 7700, bugs.Always)
 	r, lost, repeat := newRuin(t), lostHop("rent", 0, 30), lostHop("rent", 0, 31)
 	lost.Payer, repeat.Payer = "amina", "amina"
 	r.restore()
