@@ -4,7 +4,7 @@ CREATE TABLE book (
     format   integer NOT NULL,
     record   json NOT NULL
 );
-INSERT INTO book (format, record) VALUES (1, '{}');
+INSERT INTO book (format, record) VALUES (2, '{}');
 
 -- Each transaction as the hub knows it. A row is kept for good, since a UETR may be repeated at any time.
 -- One is open until it has ended and the hub has taken its last message, so the open rows are the outbox.

@@ -21,7 +21,7 @@ import (
 var schema string
 
 const (
-	format = 1
+	format = 2
 	// silence is how long a gateway or its database may leave the other waiting. A standby takes over from a frozen gateway after that.
 	silence = 5 * time.Second
 )
