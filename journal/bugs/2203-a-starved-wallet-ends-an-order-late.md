@@ -18,3 +18,5 @@
 **Since then** its test has passed once more, on three cores. Nothing was changed for it, and its cause is still not proved, so it stays open.
 
 **At the last check.** It is not shown to be closed. Its test passed a third time, on six shared cores, but nothing was changed for it.
+
+**Seen again** in `lab/check/known.py --seed 2 --blackout`, which ran while a soak overloaded its cores: two orders were still pending 5 s after their refunds. The checker itself said that it had stalled too long to judge.

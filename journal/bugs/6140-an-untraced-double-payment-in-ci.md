@@ -19,3 +19,5 @@ So there was nothing to trace. If one run in twenty still failed, 74 would all p
 The job waives and expels nobody, so neither [5460](5460-an-expulsion-lets-a-key-pay-twice.md) nor [5470](5470-paid-turns-refunded-when-a-waived-connector-returns.md) was the cause.
 
 **What remains.** No test shows it, so none is marked. CI runs the job, and a breach now prints the order with all its slots and escrows.
+
+The job failed once more, with no double payment, while a soak overloaded its cores. The checker had stalled for 68 s, and said that it could not judge. It listed one refund that was 5.8 s late, just after the restored ledgers had started, and five nodes as not back. Four of those were ready by the status in its own record, and the fifth's log shows it at work. We kept that record, and count the late refund under [4040](4040-a-starved-network-is-late-with-refunds.md).

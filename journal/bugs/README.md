@@ -1305,6 +1305,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7302](7302-a-log-line-breaks-a-tests-json.md) | E | A line of a command's log breaks a test that reads its JSON | an independent trial | fixed | `TestLedgersReconcileUnderLoad` |
 | [7303](7303-a-cheat-may-never-throw-one-of-its-kinds.md) | E | A test demands every kind of cheat, and dice may leave one out | an independent trial | fixed | `TestPromisesHoldWithACheatingCarrier` |
 | [7304](7304-the-console-wipes-an-id-as-it-is-typed.md) | E | The console wipes a payment's ID from its search field within a second | CI | fixed | `internal/console/browser/run` |
+| [7305](7305-a-test-misses-a-bill-that-was-shelved.md) | E | A test takes a bill that has just been shelved for one that has perished | a soak | fixed | `TestAnAcceptedOfferKeepsItsBillFromPerishing` |
 | [7310](7310-a-slow-backup-destroys-the-latest.md) | A | A slow backup to a store destroys both of the backups that the store keeps, and exits 0 | an independent trial | fixed | `TestABackupThatOthersHaveOvertakenLeavesThemWhole` |
 | [7311](7311-a-backup-passes-with-a-hole-in-the-store.md) | A | A backup to a store passes though the store lacks some of its history | an independent trial | fixed | `TestABackupDoesNotCountWhileOnlyOtherReplicasHaveItsHistory` |
 | [7312](7312-a-backup-hides-a-failed-upload.md) | E | One missing file makes a backup send no volume, and pass | an independent trial | fixed | `TestABackupSendsTheSoundVolumesAndFailsForOneThatLacksItsSeal` |
@@ -1339,8 +1340,18 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7501](7501-repeats-of-old-orders-stall-a-busy-ledger.md) | D | Repeats of old orders stall a busy ledger, and put its wallet out | an independent trial | fixed | `TestCommandsThatNameOldEscrowsKeepEveryRoundShort` |
 | [7502](7502-a-confirmed-order-hangs-on-a-full-disk.md) | D | A confirmed order neither ends nor can be read while its ledger is short of disk | an independent trial | fixed | `TestALedgerAtItsFloorEndsAnOrderThatItsWalletHasConfirmed` |
 | [7503](7503-a-busy-ledger-that-is-restored-never-opens.md) | D | A busy ledger that is restored never opens | an independent trial | fixed | `TestCommandsThatAShutLedgerRefusesDoNotHoldUpAWalletsRows` |
+| [7511](7511-new-escrows-stall-the-leader.md) | A | A wallet's new escrows stall each leader in turn, and an honest connector loses money | an independent trial | fixed | `TestShowingAWalletNewEscrowsReadsNoneOfItsOldRecords` |
+| [7512](7512-new-orders-below-the-floor.md) | D | New orders are written below a full ledger's floor, until its replicas stop | an independent trial | fixed | `TestAnOrderWhoseRowIsOnItsWayDoesNotPassForConfirmed` |
+| [7513](7513-locked-order-on-a-short-disk.md) | D | An order that has locked its hops at once hangs while its ledger is short of disk | an independent trial | fixed | `TestAnOrderWhoseLocksHaveLeftEndsOnAShortDiskAndNoOtherLocksAtOnce` |
 | [7550](7550-the-regulators-export-alters-party-data.md) | B | The regulator's export alters party data | an independent trial | fixed | `TestTheRegulatorsExportKeepsTheValuesOfPartyData` |
 | [7650](7650-a-reload-passes-with-a-revocation-unheard.md) | C | After a theft, `relay admin reload` exits 0 though the revocation has reached nobody | an independent trial | **open** | `TestAReloadDoesNotPassWhileARevocationHasReachedNobody` |
 | [7651](7651-timely-acceptances-are-refunded-untraced.md) | B | Some timely acceptances are refunded, for reasons that were not traced | an independent trial | **open** | `TestABurstOfAcceptancesASecondBeforeOneDeadlineIsPaid` |
+| [7700](7700-a-dismissed-hop-of-a-lost-account-pays-twice.md) | A | A lost payment's key pays again if its account was lost too, and its break is dismissed | an independent trial | fixed | `TestADismissedHopOfALostAccountKeepsItsKeyFromPaying` |
+| [7701](7701-a-dismissed-open-payment-pays-twice.md) | A | An Open Payments payment whose break was dismissed is denied, and its repeat pays again | an independent trial | **open** | `TestALostPaymentWhoseBreakWasDismissedIsNotDenied` |
+| [7702](7702-confirming-waits-for-old-volumes.md) | E | After a restore, no grant, key or bill can be confirmed while volumes from a pause in Open Payments are away | an independent trial | **open** | `TestConfirmingDoesNotWaitForVolumesThatAreOlderThanTheBackup` |
+| [7703](7703-a-backup-passes-without-the-evidence.md) | E | A backup passes though the store has lost a volume's evidence | an independent trial | **open** | `TestABackupDoesNotCountWhileAStoredVolumeLacksItsEvidence` |
+| [7720](7720-a-late-repeat-does-not-free-a-new-payout.md) | E | A lost payout that is repeated late does not free the new one whose money it took | an independent trial | **open** | `TestALostPayoutsRepeatFreesTheNewOneAfterARestart` |
+| [7721](7721-a-gateway-fails-on-tables-of-its-own-format.md) | D | A gateway never serves from tables that an earlier build made, though their format is its own | an independent trial | fixed | `TestAGatewayUsesOrRefusesTablesFromBeforeTheColumnPaid` |
+| [7722](7722-a-repeat-of-the-same-order-is-key-reused.md) | B | A repeat of the very same pooled order is refused as `key_reused` | an independent trial | **open** | `TestARepeatWhoseSendersDataHasChangedIsNotToldThatItsKeyIsReused` |
 
 <!-- lab/bugs/list ends here. -->
