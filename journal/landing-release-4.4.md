@@ -19,7 +19,7 @@
 | The second fixes of restores and leaders | 7700 to 7703 | |
 | The second fixes of the treasury and of rules | 7720 to 7722 | 7721, and 7722, which is open |
 
-No trial has followed the fixes of 7511 to 7513, 7700 or 7721.
+No trial has followed the fixes of 7511 to 7513, 7700, 7721 or 7306.
 
 ## The refused work
 
@@ -42,9 +42,11 @@ Of the scripts of the 51 finds it had mended few: the lone notary's bad bit (G18
 | The console's search, new | The product's | 7304 |
 | A treasurer's life, new | The test's, after a fix | 7069 |
 | A bill that perishes, new | The test's | 7305 |
+| A wiped notary with an old file, new | The product's | 7306 |
 
 A soak of the changed tests ran for eight minutes on twelve cores, beside a run of CI, and we ended it with 36 long tests unfinished. It found 7305. Its one other failure was the live upgrade waiting for its fixed ports, which another copy of itself held.
 That was a mistake in our method: the soak starved two of CI's outside checks, which then said that they could not judge (2203, 6140). Give a soak cores of its own.
+A second soak, of the packages that run on real time, had 30 cores for about five minutes and made some 3,300 runs. It found 7306. Six other tests died in one instant with no output, just as the shell that had started the soak ended. We take those for the processes that it had stopped at that moment, but did not show it.
 
 Two fixes that each passed the model of reconciling failed it together ([7160](bugs/7160-paid-past-an-expired-hop-turns-refunded.md)). Run the models after a merge, and not only on each branch.
 
@@ -72,6 +74,7 @@ So CPU is level, and `meridian`'s median is some 18 ms longer. We did not trace 
 | `universal`: CPU a payment, ms | 1.53, 1.53, 1.53 | 1.51, 1.54, 1.53 |
 | `universal`: p99, ms | 267, 264, 253 | 268, 256, 278 |
 
+After the last fixes of the money paths, `chaos` and `universal` each passed on one more seed. `meridian` had no breach there, but missed its marks on a host that took 29% of its time, as did 9966010b beside it.
 The top rate was not measured. In `lab/cost`, a ledger now allocates 103,749 bytes for an atomic payment, within 0.3% of the most that its budget allows.
 
 ## Leads that have no page

@@ -180,13 +180,17 @@ func absent(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
 
 // until repeats try until it works or ctx ends.
 func until(ctx context.Context, try func(context.Context) error) error {
+	var reason error
 	for {
 		err := try(ctx)
 		if err == nil {
 			return nil
 		}
+		if reason == nil || ctx.Err() == nil { // A try that the end of the wait cuts short says nothing of the node.
+			reason = err
+		}
 		if !node.Sleep(ctx, 100*time.Millisecond) {
-			return fmt.Errorf("gave up waiting: %w", err)
+			return fmt.Errorf("gave up waiting: %w", reason)
 		}
 	}
 }

@@ -1306,6 +1306,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7303](7303-a-cheat-may-never-throw-one-of-its-kinds.md) | E | A test demands every kind of cheat, and dice may leave one out | an independent trial | fixed | `TestPromisesHoldWithACheatingCarrier` |
 | [7304](7304-the-console-wipes-an-id-as-it-is-typed.md) | E | The console wipes a payment's ID from its search field within a second | CI | fixed | `internal/console/browser/run` |
 | [7305](7305-a-test-misses-a-bill-that-was-shelved.md) | E | A test takes a bill that has just been shelved for one that has perished | a soak | fixed | `TestAnAcceptedOfferKeepsItsBillFromPerishing` |
+| [7306](7306-a-wait-loses-its-reason.md) | E | `relay admin wait` says that it cannot reach a node that had just told it why it is not ready | a soak | fixed | `TestAWaitThatEndsDuringATryGivesTheLastReason` |
 | [7310](7310-a-slow-backup-destroys-the-latest.md) | A | A slow backup to a store destroys both of the backups that the store keeps, and exits 0 | an independent trial | fixed | `TestABackupThatOthersHaveOvertakenLeavesThemWhole` |
 | [7311](7311-a-backup-passes-with-a-hole-in-the-store.md) | A | A backup to a store passes though the store lacks some of its history | an independent trial | fixed | `TestABackupDoesNotCountWhileOnlyOtherReplicasHaveItsHistory` |
 | [7312](7312-a-backup-hides-a-failed-upload.md) | E | One missing file makes a backup send no volume, and pass | an independent trial | fixed | `TestABackupSendsTheSoundVolumesAndFailsForOneThatLacksItsSeal` |
