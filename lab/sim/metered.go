@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/lab/cost"
@@ -26,6 +28,32 @@ func Meter(meter *cost.Meter, seed uint64, mode client.Mode, payments int) error
 		meter.Only = ""
 		p.meter = nil
 	}).Err
+}
+
+// An unbilledDisk charges nobody for the memory in which it keeps a replica's log and history. That grows by steps, so it
+// would be half of all that a ledger allocates, and differ by a fifth between seeds.
+type unbilledDisk struct {
+	vfs.FS
+	world *world
+}
+
+func (d unbilledDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return unbilledFile{f, d.world}, nil
+}
+
+type unbilledFile struct {
+	vfs.File
+	world *world
+}
+
+// WriteAt is called only by the replica's jobs, and never by Pebble's goroutines.
+func (f unbilledFile) WriteAt(data []byte, at int64) (int, error) {
+	defer f.world.meter.Charge(f.world.meter.Charge(""))
+	return f.File.WriteAt(data, at)
 }
 
 // logged is how long after a payment its notaries may take to log it.

@@ -31,7 +31,7 @@ func (p *process) boot() (err error) {
 		p.core = sink{}
 	case p.Role == config.Replica:
 		var replica *ledger.Replica
-		replica, err = ledger.Open(p.config, p.disk.(*ledgerDisk).Disk, ledger.Options{
+		replica, err = ledger.Open(p.config, unbilledDisk{p.disk.(*ledgerDisk).Disk, p.world}, ledger.Options{
 			Seed: nonce, Now: p.clock(), CheckpointBytes: p.spec.checkpointBytes, ChunkBytes: p.spec.chunkBytes,
 			Segments: segment.Limits{Bytes: uint64(p.spec.checkpointBytes)},
 		})
