@@ -66,9 +66,7 @@ func (w *Writer) Add(e *protocol.Escrow, v *View) (whole *protocol.Escrow) {
 			b.Seal, b.Path = w.number(&v.Certificate.Seal), v.Certificate.Path
 		}
 	default:
-		if likely := w.usual + w.usual/4 + 1; len(w.whole) == 0 && cap(w.whole) < likely {
-			w.whole = make([]protocol.Escrow, 0, max(likely, min(4*likely, mostShared)))
-		}
+		w.makeRoom()
 		w.whole = append(w.whole, *e)
 		whole = &w.whole[len(w.whole)-1]
 		if whole.Acceptance, whole.Certificate = v.Acceptance, nil; v.Certificate != nil {
@@ -97,6 +95,14 @@ func (w *Writer) Finish(m *protocol.Changes) {
 
 // mostShared bounds the room that is made for the escrows of several short messages.
 const mostShared = 128
+
+// makeRoom is for one more whole escrow. What a message leaves of its room serves the next, so only a part that must move is wasted.
+func (w *Writer) makeRoom() {
+	if n := len(w.whole); n == cap(w.whole) {
+		likely := max(2*n, w.usual+w.usual/4+1)
+		w.whole = append(make([]protocol.Escrow, 0, max(likely, min(4*likely, mostShared))), w.whole...)
+	}
+}
 
 func (w *Writer) sort() {
 	briefs := (&protocol.Changes{Briefs: w.briefs.Packed}).EveryBrief()
