@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/roster"
 	"example.com/relay/internal/ledger/server/intake"
 	"example.com/relay/protocol"
 )
@@ -76,7 +77,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 		return
 	}
 	e, level := l.newEntry(logTime), l.spaceLevel()
-	e.Wallet, e.Mark = l.walletToName(), l.nextMark()
+	e.Wallet, e.Mark, l.writer.Short = l.walletToName(), l.nextMark(), l.group.Revision() >= roster.KeptLog
 	for i, c := range commands {
 		book.Expect(&commands[min(i+2, len(commands)-1)].Command, &commands[min(i+4, len(commands)-1)].Command)
 		c.TurnedAway = c.Repeat() || !l.hasSpaceFor(c, l.levelFor(c, level))

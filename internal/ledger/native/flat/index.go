@@ -12,8 +12,8 @@ type Index struct {
 
 // A start is what a reader knows when it comes to a command.
 type start struct {
-	at, names uint32
-	deadline  protocol.Instant
+	at, names, endings uint32
+	deadline           protocol.Instant
 }
 
 // NewIndex is for an entry whose bytes never change.
@@ -30,7 +30,7 @@ func (x *Index) Command(number uint32) *Command {
 		return &r.command
 	}
 	for a := &x.ahead; len(x.starts) < int(number); {
-		s := start{uint32(len(a.all) - len(a.rest)), uint32(len(a.names)), a.deadline}
+		s := start{uint32(len(a.all) - len(a.rest)), uint32(len(a.names)), uint32(len(a.endings)), a.deadline}
 		if a.Next() == nil {
 			return nil
 		}
@@ -40,8 +40,10 @@ func (x *Index) Command(number uint32) *Command {
 		return nil
 	}
 	s := x.starts[number-1]
+	r.endings = nil // They are the other reader's.
 	r.Begin(x.contents)
-	// The names that it adds are those that follow already.
+	// The names and endings that it adds are those that follow already.
+	r.endings = x.ahead.endings[:s.endings]
 	r.rest, r.names, r.deadline, r.command.Number = r.all[s.at:], x.ahead.names[:s.names], s.deadline, number-1
 	c := r.Next()
 	if r.Unfold(); r.bad {

@@ -2,7 +2,6 @@ package flat
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"example.com/relay/internal/ledger/native/multiproof"
 	"example.com/relay/internal/node/warm"
@@ -17,10 +16,12 @@ type Reader struct {
 	bad              bool
 	names            []string
 	deadline         protocol.Instant
+	endings          [][]byte // The texts that have numbers.
 
 	command Command
 	prepare protocol.Prepare
 	claim   protocol.Claim
+	receive protocol.Receive
 	proofs
 	folded *Batch // Of the last command, while its leaves have no paths.
 	trees  multiproof.Coder
@@ -42,7 +43,8 @@ type proofs struct {
 
 // Begin starts on an entry, whose bytes must never change.
 func (r *Reader) Begin(e Contents) {
-	r.command.Number = 0
+	clear(r.endings)
+	r.command.Number, r.endings = 0, r.endings[:0]
 	r.words, r.all, r.rest, r.bad, r.names, r.deadline = e.Words, e.Commands, e.Commands, false, r.names[:0], 0
 }
 
@@ -63,7 +65,11 @@ func (r *Reader) Next() *Command {
 	c.Term = r.uint()
 	switch first &^ (flatOperator | flatVerified) {
 	case flatPrepare:
-		c.Body = r.readPrepare()
+		c.Body = r.readPrepare(false)
+	case flatShort:
+		c.Body = r.readPrepare(true)
+	case flatRecords:
+		c.Body = r.readRecords()
 	case flatPrepareV4:
 		c.Body = r.readPrepareV4()
 	case flatClaim:
@@ -143,16 +149,23 @@ func (r *Reader) word(v *word) {
 	}
 }
 
-func (r *Reader) readPrepare() *protocol.Prepare {
+func (r *Reader) readPrepare(short bool) *protocol.Prepare {
 	const ahead = 640 // About as long as the next is. An entry has waited for its commit, and left the cache.
 	warm.Slice(r.rest[min(ahead, len(r.rest)):min(2*ahead, len(r.rest))])
 	m, t := &r.prepare, &r.prepare.Terms
-	head := r.take(3)
-	flags := head[0]
-	t.Mode, t.Receiver.Kind, t.Prompt = protocol.Mode(head[1]), protocol.KeyKind(head[2]), flags&isPrompt != 0
+	flags := r.take(1)[0]
+	t.Mode, t.Receiver.Kind, t.Prompt, m.Attempt = protocol.Atomic, protocol.Ed25519, flags&isPrompt != 0, 0
+	if flags&isUsual == 0 {
+		head := r.take(2)
+		t.Mode, t.Receiver.Kind = protocol.Mode(head[0]), protocol.KeyKind(head[1])
+	} else if flags&isUniversal != 0 {
+		t.Mode = protocol.Universal
+	}
 	m.Key, t.Details = protocol.Hash(r.take(wordSize)), protocol.Hash(r.take(wordSize))
-	r.deadline = r.instant(r.deadline)
-	t.Deadline, m.Attempt, m.Amount, m.Sender = r.deadline, int(r.uint()), protocol.Amount(r.uint()), r.uint()
+	if r.deadline = r.instant(r.deadline); flags&isUsual == 0 {
+		m.Attempt = int(r.uint())
+	}
+	t.Deadline, m.Amount, m.Sender = r.deadline, protocol.Amount(r.uint()), r.uint()
 	const room = 256
 	n := r.count()
 	if n > cap(r.letters)-len(r.letters) {
@@ -180,7 +193,11 @@ func (r *Reader) readPrepare() *protocol.Prepare {
 	}
 	r.word((*word)(&t.Committee))
 	r.word(&t.Receiver.Value)
-	m.Payer, m.Payee, m.Route.Origin, m.Route.Stub, m.Note = r.name(), r.name(), r.name(), r.text(), r.text()
+	if m.Payer, m.Payee, m.Route.Origin = r.name(), r.name(), r.name(); short {
+		m.Route.Stub, m.Note = r.granted(), r.granted()
+	} else {
+		m.Route.Stub, m.Note = r.text(), r.text()
+	}
 	return m
 }
 
@@ -210,16 +227,20 @@ func (r *Reader) text() []byte {
 }
 
 func (r *Reader) join(head, tail []byte) []byte {
-	const room = 16 << 10
 	if tail == nil {
 		return head
 	}
-	if n := len(head) + len(tail); n > cap(r.texts) {
-		r.texts = make([]byte, 0, max(n, room))
+	return append(append(r.room(len(head)+len(tail)), head...), tail...)
+}
+
+// room returns an empty text that can take just so many bytes.
+func (r *Reader) room(n int) (text []byte) {
+	const least = 16 << 10
+	if n > len(r.texts) {
+		r.texts = make([]byte, max(n, least))
 	}
-	text := append(append(r.texts, head...), tail...)
-	r.texts = text[len(text):]
-	return slices.Clip(text)
+	text, r.texts = r.texts[:0:n], r.texts[n:]
+	return text
 }
 
 func (r *Reader) path() []protocol.Hash {

@@ -1,6 +1,7 @@
 package flat
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -19,6 +20,8 @@ const (
 	flatVerdicts  = 0x03
 	flatPrepare   = 0x10 // This and the next are from format 4.3 on.
 	flatBatch     = 0x11
+	flatShort     = 0x12 // A Prepare. This and the next are from format 4.4 on.
+	flatRecords   = 0x13 // A Receive.
 
 	flatOperator = 1 << 2
 	flatVerified = 1 << 3
@@ -32,6 +35,8 @@ const (
 	hasConsents
 	hasRider
 	isPrompt
+	isUniversal // This and the next are only in the short form.
+	isUsual     // It is a first attempt in that mode or else the atomic, for an Ed25519 key, and so leaves out all three.
 )
 
 type word = [wordSize]byte
@@ -52,6 +57,8 @@ func flag(on bool, bit byte) byte {
 
 // A Writer makes entries, one after another. The zero value is ready.
 type Writer struct {
+	Short bool // It may use the forms of format 4.4.
+
 	words, commands []byte
 	added           uint32
 	// places has the number of the last word that began with each 12 bits. If two collide, one is only written again.
@@ -61,7 +68,8 @@ type Writer struct {
 	names    [1 << 8]numberedName
 	texts    [1 << 8]struct{ from, to uint32 }
 	named    uint32
-	deadline protocol.Instant // Of the last Prepare.
+	deadline protocol.Instant // Of the last Prepare or record.
+	endings  endings
 
 	trees multiproof.Coder
 	paths [][]protocol.Hash
@@ -82,8 +90,15 @@ func (w *Writer) Add(c *Command) {
 	w.uint(c.Term)
 	switch m := c.Body.(type) {
 	case *protocol.Prepare:
-		w.commands[at] |= flatPrepare
+		w.commands[at] |= cmp.Or(flag(w.Short, flatShort), flatPrepare)
 		w.prepare(m)
+	case *protocol.Receive:
+		if w.Short && onlyRecords(m) {
+			w.commands[at] |= flatRecords
+			w.records(m.Records)
+		} else {
+			w.value(&anyBody{m})
+		}
 	case *protocol.Claim: // Only the leader needs the payment that it names.
 		w.commands[at] |= flatClaim
 		w.commands = append(append(w.commands, m.Escrow[:]...), m.Signature[:]...)
@@ -106,6 +121,7 @@ func (w *Writer) Take() Contents {
 	w.words, w.commands = w.words[:0], w.commands[:0]
 	clear(w.names[:])
 	clear(w.texts[:])
+	w.endings.forget()
 	w.added, w.named, w.deadline = 0, 0, 0
 	return c
 }
@@ -137,9 +153,16 @@ func (w *Writer) prepare(m *protocol.Prepare) {
 	t := &m.Terms
 	flags := flag(m.Time != 0, hasTime) | flag(m.Expiry != 0, hasExpiry) | flag(t.Parties != protocol.Hash{}, hasParties) |
 		flag(t.Consents != protocol.Hash{}, hasConsents) | flag(m.Rider != nil, hasRider) | flag(t.Prompt, isPrompt)
-	to := append(append(append(w.commands, flags, byte(t.Mode), byte(t.Receiver.Kind)), m.Key[:]...), t.Details[:]...)
-	to, w.deadline = binary.AppendVarint(to, int64(t.Deadline-w.deadline)), t.Deadline
-	for _, n := range [...]uint64{uint64(m.Attempt), uint64(m.Amount), m.Sender, uint64(len(m.Route.Letters))} {
+	usual := w.Short && m.Attempt == 0 && t.Receiver.Kind == protocol.Ed25519 && (t.Mode == protocol.Atomic || t.Mode == protocol.Universal)
+	to := append(w.commands, flags|flag(usual, isUsual|flag(t.Mode == protocol.Universal, isUniversal)))
+	if !usual {
+		to = append(to, byte(t.Mode), byte(t.Receiver.Kind))
+	}
+	to, w.deadline = binary.AppendVarint(append(append(to, m.Key[:]...), t.Details[:]...), int64(t.Deadline-w.deadline)), t.Deadline
+	if !usual {
+		to = binary.AppendUvarint(to, uint64(m.Attempt))
+	}
+	for _, n := range [...]uint64{uint64(m.Amount), m.Sender, uint64(len(m.Route.Letters))} {
 		to = binary.AppendUvarint(to, n)
 	}
 	for _, letter := range m.Route.Letters {
@@ -166,8 +189,13 @@ func (w *Writer) prepare(m *protocol.Prepare) {
 	w.name(m.Payer)
 	w.name(m.Payee)
 	w.name(m.Route.Origin)
-	w.text(m.Route.Stub, true)
-	w.text(m.Note, !m.HasTrail())
+	if w.Short {
+		w.granted(m.Route.Stub, aStub)
+		w.granted(m.Note, aNote)
+	} else {
+		w.text(m.Route.Stub, true)
+		w.text(m.Note, !m.HasTrail())
+	}
 }
 
 // name writes twice the number of one that the entry has had, from 1, or else twice its length and one, and then the name.
