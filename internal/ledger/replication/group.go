@@ -396,7 +396,7 @@ func (g *Group) Saving() bool { return g.owed || g.saving }
 // spill writes the history as it comes. The log that comes during a checkpoint is written twice, and commits wait for that. So if a
 // checkpoint had all the history to write, a disk that fell behind would be given more to do. It reports whether only a checkpoint can go on.
 func (g *Group) spill() (stuck bool) {
-	if g.unsaved-g.spilled < g.CheckpointBytes/2 {
+	if g.unsaved-g.spilled < g.thrift()*g.CheckpointBytes/2 {
 		return false
 	}
 	g.spilled = g.unsaved
@@ -419,7 +419,7 @@ func (g *Group) checkpoint() {
 	// A checkpoint saves the payments under way, and rewrites the log that follows it. When the rate is
 	// high or commits are slow that is much, and checkpoints must be rarer for the cost to stay in proportion.
 	passing, room := g.Machine.Passing()
-	enough := min(logPerWaste*(g.rewritten+passing), room, g.MostUnsaved)
+	enough := min(logPerWaste*(g.rewritten+g.thrift()*passing), room, g.MostUnsaved)
 	// Replicas apply the same log. With one threshold they would all be slow at once, and so would every commit.
 	place, _ := slices.BinarySearch(g.Listed.All, g.Self)
 	enough = max(g.CheckpointBytes, enough-enough/4*place/len(g.Listed.All))

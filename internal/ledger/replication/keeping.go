@@ -22,6 +22,15 @@ type keeping struct {
 	able     bool          // and whether the disk could.
 }
 
+// thrift is how many times more seldom the history and the checkpoints are written. While the log is kept, the history is a tenth of
+// its size, no checkpoint frees any disk, and the entries stay in memory for the history's readers anyway. See journal/fewer-bytes-again.md.
+func (g *Group) thrift() int {
+	if g.Log.Keeping() {
+		return 4
+	}
+	return 1
+}
+
 // place offers the history the file that has the next entry, and returns where.
 func (g *Group) place(index uint64) uint64 {
 	file, offset := g.Log.Place(index)
