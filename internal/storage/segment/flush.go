@@ -214,7 +214,7 @@ func (l *Log) Unsaved() (blocks, extras int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, p := range l.parts {
-		blocks += perKey*p.heads.len + perLink*len(p.links)
+		blocks += perKey*p.heads.len + perLink*(p.heads.len+len(p.links))
 		for _, b := range p.unwritten {
 			blocks, extras = blocks+b.frameSize(), extras+len(b.Extra)
 		}

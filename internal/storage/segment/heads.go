@@ -16,7 +16,7 @@ type heads struct {
 
 type head struct {
 	key  [2]uint32 // So that there is no padding.
-	link uint32    // From 1. Zero if the slot is empty.
+	link uint32    // Its name. Zero if the slot is empty.
 }
 
 // headSeed keeps members, who choose keys, from making them collide. Nothing depends on the order of the slots.

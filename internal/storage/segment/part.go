@@ -19,7 +19,18 @@ type part struct {
 	linked    bool    // That has its second name.
 }
 
+// A link is one of a key's frames, and the one before it. Each is named by its place from 1, but most keys have one frame, so a key's first needs
+// no link: its name is that frame's place, with the bit firstOfKey.
 type link struct{ frame, previous uint32 }
+
+const firstOfKey = 1 << 31
+
+func (p *part) follow(name uint32) link {
+	if name&firstOfKey != 0 {
+		return link{frame: name &^ firstOfKey}
+	}
+	return p.links[name-1]
+}
 
 func newPart(s Summary) *part {
 	return &part{file: file{footer: footer{Summary: s}}}
@@ -39,7 +50,10 @@ func (p *part) index(number, at uint64, keys []uint64) {
 	frame, before := uint32(len(p.frames)), uint32(len(p.links))
 	p.frames = append(p.frames, pair{number, at})
 	p.heads.update(keys, func(head uint32) uint32 {
-		if head > before {
+		switch {
+		case head == 0:
+			return frame | firstOfKey
+		case head == frame|firstOfKey, before < head && head < firstOfKey:
 			return head // The block lists the key twice.
 		}
 		p.links = append(p.links, link{frame, head})
@@ -53,14 +67,16 @@ func (p *part) expect(keys []uint64) {
 		p.heads.expect(key)
 	}
 	for _, key := range keys {
-		warm.Value(&p.links[p.heads.get(key)-1])
+		if head := p.heads.get(key); head < firstOfKey {
+			warm.Value(&p.links[head-1])
+		}
 	}
 }
 
 // numbers appends those of the blocks that have a key, from the last back to low.
 func (p *part) numbers(key, low uint64, into []uint64) []uint64 {
-	for at := p.heads.get(key); at != 0; at = p.links[at-1].previous {
-		number := p.frames[p.links[at-1].frame].key
+	for at := p.heads.get(key); at != 0; at = p.follow(at).previous {
+		number := p.frames[p.follow(at).frame].key
 		if number < low {
 			break
 		}
