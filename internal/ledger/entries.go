@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/ledger/replication/raftlog"
 	"example.com/relay/internal/ledger/replication/roster"
 	"example.com/relay/internal/ledger/server/intake"
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 )
 
@@ -108,12 +109,30 @@ func (l *leader) apply(at raftlog.Position, data []byte) bool {
 		l.lister.Committed(l.clock, l.clock.Sub(p.began), l.beat.Every, l.commands >= starvedCommands)
 	}
 	l.book.Enter(p.entry)
-	for _, c := range p.commands {
+	for i, c := range p.commands {
+		if i%book.Foresight == 0 {
+			l.foresee(p.commands[i:min(i+book.Foresight, len(p.commands))])
+		}
 		l.finish(c, l.carryOut(c))
 	}
 	l.callers.Applying(nil, 0)
 	l.book.Leave(at.Index, p.entry, data)
 	return true
+}
+
+// foresee comes just before some commands are carried out. Each pass needs what the last has fetched.
+func (l *leader) foresee(commands []*intake.Command) {
+	for _, c := range commands {
+		warm.Value(c)
+	}
+	for _, c := range commands {
+		if m, ok := c.Body.(*protocol.Prepare); ok {
+			warm.Value(m)
+		}
+	}
+	for _, c := range commands {
+		l.book.Foresee(&c.Command)
+	}
 }
 
 // carryOut lets a command's tag name only the escrow that it makes. One that it finds in its slot may be of another payment.

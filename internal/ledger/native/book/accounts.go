@@ -72,7 +72,7 @@ func (b *Book) funds(name string) *funds {
 	if !ok {
 		return b.named(name)
 	}
-	if page := b.pages[n/perPage]; page != nil && page[n%perPage].used {
+	if page := b.pageOf(n); page != nil && page[n%perPage].used {
 		return &page[n%perPage]
 	}
 	return &b.unused
@@ -93,16 +93,35 @@ func (b *Book) use(name string) *funds {
 	if !ok {
 		return b.named(name)
 	}
-	page := b.pages[n/perPage]
+	page := b.pageOf(n)
 	if page == nil {
-		page = new([perPage]funds)
-		b.pages[n/perPage] = page
+		page = b.addPage(n / perPage)
 	}
 	f := &page[n%perPage]
 	if !f.used {
 		f.used, f.available = true, b.genesis.CustomerBalance
 	}
 	return f
+}
+
+// mostFirstPages pages are in a list too, in which a search waits for memory only once. They have 16 million customers.
+const mostFirstPages = 1 << 16
+
+// pageOf returns a customer's, or nil.
+func (b *Book) pageOf(customer int) *[perPage]funds {
+	if number := customer / perPage; number < len(b.firstPages) {
+		return b.firstPages[number]
+	}
+	return b.pages[customer/perPage]
+}
+
+func (b *Book) addPage(number int) *[perPage]funds {
+	page := new([perPage]funds)
+	if b.pages[number] = page; number < mostFirstPages {
+		b.firstPages = append(b.firstPages, make([]*[perPage]funds, max(number+1-len(b.firstPages), 0))...)
+		b.firstPages[number] = page
+	}
+	return page
 }
 
 // addAccount makes one that has a name of its own.

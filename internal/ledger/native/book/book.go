@@ -54,6 +54,7 @@ type Book struct {
 	freezes         freezes
 	expulsions      map[string]expulsion
 	pages           map[int]*[perPage]funds // The customers'.
+	firstPages      []*[perPage]funds       // The first of those.
 	unused          funds                   // Those of a customer who has none in a page. They never change.
 	charters        map[protocol.CommitteeID]*protocol.Charter
 	escrows         escrows
@@ -69,6 +70,7 @@ type Book struct {
 
 	// These are used again and again, so that a command allocates little.
 	reader      flat.Reader
+	upcoming    upcoming
 	settled     protocol.Escrow
 	certificate protocol.Certificate
 	batch       []*Held

@@ -262,17 +262,7 @@ func (b *Book) void(c *Command, m *protocol.Void) Result {
 }
 
 func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
-	var id protocol.EscrowID
-	if c.Known != nil {
-		id = c.Known.ID
-	} else {
-		id = m.On(b.ledger)
-	}
-	b.expectSlot(&id)
-	b.expectFunds(m.Payer)
-	b.expectFunds(m.Payee)
-	payment := paymentOf(&m.Terms)
-	b.escrows.byPayment.expect((*protocol.Hash)(&payment))
+	id, payment := b.idsOf(c, m)
 	payer, payee := b.funds(m.Payer), b.funds(m.Payee)
 	switch slot := b.checkSlot(c, &m.Slot, id, b.holdersOf(payer)); {
 	case slot.Escrow != nil:

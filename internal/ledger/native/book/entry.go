@@ -69,14 +69,17 @@ func (b *Book) Replay(index uint64, data []byte) *Entry {
 	b.Enter(e)
 	r.Begin(e.Contents)
 	for c := r.Next(); c != nil; c = r.Next() {
-		if b.OnChange != nil {
+		if b.putOff(c) {
+			continue
+		}
+		if b.catchUp(); b.OnChange != nil {
 			r.Unfold()
 		}
 		if b.Apply(c); b.OnChange != nil { // That may keep a verdict's proofs.
 			r.LeaveProofs()
 		}
 	}
-	if r.Bad() {
+	if b.catchUp(); r.Bad() {
 		b.store.Corrupt("an entry's commands do not decode")
 		return nil
 	}

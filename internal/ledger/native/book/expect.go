@@ -15,7 +15,7 @@ func (b *Book) expectSlot(id *protocol.EscrowID) {
 
 func (b *Book) expectFunds(name string) {
 	if n, ok := b.customer(name); ok {
-		if page := b.pages[n/perPage]; page != nil {
+		if page := b.pageOf(n); page != nil {
 			warm.Value(&page[n%perPage])
 		}
 	}

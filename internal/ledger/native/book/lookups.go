@@ -58,10 +58,14 @@ func (b *Book) MayRead(command wire.Value) (known Known, some, own bool) {
 		known.Records = make([]protocol.EscrowID, len(m.Records))
 		for i := range m.Records {
 			known.Records[i] = m.Records[i].On(b.ledger)
+			b.expectSlot(&known.Records[i])
 		}
 		return known, slices.ContainsFunc(known.Records, b.mayHaveSettled), false
 	}
 	id, slot, ok := b.subject(command)
+	if slot != nil {
+		b.store.Expect(&id) // It waits for memory beside the held escrows' index, and not after it.
+	}
 	own = ok && b.mayHaveSettled(id)
 	return Known{ID: id}, own || slot != nil && slot.Attempt > 0 || originalOf(command) != protocol.EscrowID{}, own
 }

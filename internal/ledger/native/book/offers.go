@@ -1,6 +1,9 @@
 package book
 
-import "example.com/relay/protocol"
+import (
+	"example.com/relay/internal/node/warm"
+	"example.com/relay/protocol"
+)
 
 // An offer must stand though its wallet loses its disk and a connector never speaks again. So the
 // ledger keeps the payment's consents beside the last escrow, for as long as it holds that.
@@ -15,15 +18,17 @@ func (b *Book) Consents(id protocol.EscrowID) []protocol.Consent {
 
 func (b *Book) receive(c *Command, m *protocol.Receive) Result {
 	var except protocol.Received
+	var ids [warm.Group]protocol.EscrowID
 	for i := range m.Records {
-		v := &m.Records[i]
-		var id protocol.EscrowID
-		if c.Known != nil {
-			id = c.Known.Records[i]
-		} else {
-			id = v.On(b.ledger)
+		for j := range warm.Next(m.Records, i) {
+			if c.Known != nil {
+				ids[j] = c.Known.Records[i+j]
+			} else {
+				ids[j] = m.Records[i+j].On(b.ledger)
+			}
+			b.expectSlot(&ids[j])
 		}
-		b.expectSlot(&id)
+		v, id := &m.Records[i], ids[i%warm.Group]
 		if slot := b.checkSlot(c, &v.Slot, id, b.Holders(v.Payer)); slot.Escrow != nil {
 			except.Filled = append(except.Filled, filled(v.Slot, slot.Escrow))
 		} else if slot.Refusal == protocol.OK && !b.Floor().Passed(v.Deadline) { // Otherwise the archive may have its record.

@@ -47,7 +47,7 @@ type Command struct {
 	Verified bool
 	Body     wire.Value
 	Term     uint64 // As in its Request.
-	Known    *Known // Nil but on the leader.
+	Known    *Known // It may be nil.
 
 	// A Writer or a Reader fills in the rest.
 	Number uint32 // Its place in its entry, from 1.
@@ -58,6 +58,7 @@ type Command struct {
 type Known struct {
 	ID      protocol.EscrowID
 	Records []protocol.EscrowID // Of a Receive.
+	Payment protocol.PaymentID  // Of an atomic Prepare, once the book has foreseen it.
 }
 
 // LeastTail is the shortest ending that is worth sharing.

@@ -274,14 +274,15 @@ func (w *Writer) seal(s *protocol.Seal) {
 func BatchLen(leaves []protocol.Leaf) (n int) {
 	for ; n < min(len(leaves), MaxBatch); n++ {
 		a := leaves[n].Acceptance
-		if !leaves[n].Execute || a == nil || a.Signature != leaves[0].Acceptance.Signature || !samePaths(a.Path, leaves[n].Path) {
+		if !leaves[n].Execute || a == nil || a.Signature != leaves[0].Acceptance.Signature || !SamePaths(a.Path, leaves[n].Path) {
 			break
 		}
 	}
 	return n
 }
 
-func samePaths(a, b []protocol.Hash) bool {
+// SamePaths is slices.Equal, for two that are mostly the same memory.
+func SamePaths(a, b []protocol.Hash) bool {
 	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
 }
 

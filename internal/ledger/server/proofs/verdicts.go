@@ -3,6 +3,7 @@ package proofs
 import (
 	"slices"
 
+	"example.com/relay/internal/ledger/native/flat"
 	"example.com/relay/protocol"
 )
 
@@ -67,7 +68,7 @@ func (c *Checker) Acceptance(leaf *protocol.Leaf, root protocol.Hash, terms *pro
 	if a == nil || len(a.Path) > protocol.MaxAnswerPath {
 		return protocol.Check{}, false
 	}
-	if !slices.Equal(a.Path, leaf.Path) { // On the fast path, the committee votes for the receiver's own tree.
+	if !flat.SamePaths(a.Path, leaf.Path) { // On the fast path, the committee votes for the receiver's own tree.
 		root, _ = c.folder.Fold(leaf.Verdict().Leaf(), a.Path)
 	}
 	if root != c.root || c.answers == (protocol.Hash{}) {
