@@ -17,6 +17,7 @@ type rows struct {
 	changes     *btree.BTreeG[change] // Those that no checkpoint has made durable.
 	checkpoints int                   // How many have been started.
 	installing  bool
+	keys        rowKeySet
 }
 
 type change struct {
@@ -34,6 +35,9 @@ func rowKey(bank byte, key []byte) []byte { return slices.Concat([]byte{rowKeys,
 func (s *Store) Row(key []byte) []byte {
 	if c, changed := s.rows.changes.Get(change{Pair: Pair{Key: key}}); changed {
 		return c.Value
+	}
+	if !s.mayHaveRow(key) {
+		return nil
 	}
 	return s.value(rowKey(s.rows.bank, key))
 }
@@ -56,6 +60,7 @@ func (s *Store) SetRow(key, value []byte) {
 		value = nil
 	}
 	s.rows.changes.ReplaceOrInsert(change{Pair{key, value}, s.rows.checkpoints})
+	s.rows.keys.set(key, value != nil)
 }
 
 // RowsBeyond yields the rows with later keys than one, in order. The slices are valid only until the next.
@@ -125,7 +130,9 @@ func (s *Store) rowsSaved() {
 		}
 		return true
 	})
-	r.installing = false
+	if r.installing {
+		r.installing, r.keys = false, rowKeySet{}
+	}
 }
 
 func clearBank(batch *pebble.Batch, bank byte) {

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,8 +68,72 @@ func TestASnapshotReplacesEveryRow(t *testing.T) {
 		save(source)
 		mark := receive()
 		check(reader.Install(mark)())
+		if reader.Row([]byte("never")) != nil {
+			t.Fatal("a row comes from nowhere")
+		}
 		if reader.Saved(mark); rows(reader) != fmt.Sprintf("kept=%d ", round) {
 			t.Fatalf("in round %d the rows are %s", round, rows(reader))
 		}
+		if string(reader.Row([]byte("kept"))) != fmt.Sprint(round) || reader.Row([]byte("saved")) != nil {
+			t.Fatalf("in round %d a row is looked up as it was before the snapshot", round)
+		}
 	}
+}
+
+// Their keys are known, given up when there are too many, and listed again once there are few.
+func TestRowsAreFoundHoweverManyThereAre(t *testing.T) {
+	disk, random, want := vfs.NewMem(), rand.New(rand.NewPCG(1, 2)), map[string]string{}
+	s, err := Open(disk, "/state")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = s.Close() }()
+	change := func(keys int, value string) {
+		key := fmt.Sprint(random.IntN(keys))
+		if got := string(s.Row([]byte(key))); got != want[key] {
+			t.Fatalf("row %s is %q, and not %q", key, got, want[key])
+		}
+		want[key] = value
+		s.SetRow([]byte(key), []byte(value))
+	}
+	save := func() {
+		mark := Mark{Index: s.Mark().Index + 1}
+		job := s.Checkpoint(mark)
+		change(100, "during")
+		if err := job(nil); err != nil {
+			t.Fatal(err)
+		}
+		s.Saved(mark)
+	}
+	few := func(rounds int, known bool) {
+		t.Helper()
+		for range rounds {
+			for i := range 100 {
+				change(200, []string{"", "one", "two"}[i%3])
+			}
+			save()
+		}
+		if (s.rows.keys.all != nil) != known {
+			t.Fatalf("that the keys are known is not %v", known)
+		}
+	}
+	few(3, true)
+	for range 2 * mostKnown {
+		change(4*mostKnown, "many")
+	}
+	few(listEvery+1, false)
+	for key := range want {
+		s.SetRow([]byte(key), nil)
+	}
+	clear(want)
+	few(listEvery+1, true)
+
+	mark := Mark{Index: s.Mark().Index + 1}
+	if err := errors.Join(s.Checkpoint(mark)(nil), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if s, err = Open(disk, "/state"); err != nil {
+		t.Fatal(err)
+	}
+	few(1, true)
 }
