@@ -149,6 +149,9 @@ func (l *Log) Add(b Block) {
 	case b.Lender != nil && b.Lender == l.unused:
 		l.seal()
 		l.open().lender, l.open().entries, l.unused = b.Lender, b.Lender.file, nil
+		if p.lender != nil { // A log that has filled one is likely to fill the next.
+			l.open().heads.grow(p.heads.len)
+		}
 	case b.Lender != nil && b.Lender != p.lender:
 		panic(fmt.Sprintf("segment: block %d has the lender of an earlier segment", b.Number))
 	}
