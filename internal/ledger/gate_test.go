@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -45,6 +46,32 @@ func TestAccountsAreSavedShortOnlyOnceEveryReplicaReadsThat(t *testing.T) {
 				t.Errorf("on %s, %s is held by %v", h.name, name, got)
 			}
 		}
+	}
+}
+
+func TestTheLogHasShortFormsOnlyOnceEveryReplicaReadsThem(t *testing.T) {
+	t.Parallel()
+	c := newListed(t, "vvvf", 0)
+	for _, h := range c.replicas[:3] {
+		c.start(h)
+	}
+	c.pay(1)
+	logged := func(key int) int {
+		r := c.leader().replica
+		before := r.log.End().Index
+		m := new(protocol.Receive)
+		for i := range 50 {
+			m.Records = append(m.Records, protocol.Void{
+				Slot: protocol.PaymentID{byte(key), byte(i)}.Record("3"), Note: bytes.Repeat([]byte{protocol.RecordMark}, 70), Deadline: c.now.Add(time.Minute),
+			})
+		}
+		c.member("wallet").ok(m)
+		return r.log.SizeAfter(before) / len(m.Records)
+	}
+	long := logged(1)
+	c.up().pass(2 * time.Second)
+	if short := logged(2); long < 32+70 || short >= 32+70 {
+		t.Errorf("a record took %d bytes, and after the switch %d", long, short)
 	}
 }
 

@@ -184,6 +184,31 @@ func TestABusyReplicaWritesItsRecordsOnceAndReadsThemBackWhole(t *testing.T) {
 	}
 }
 
+func TestAWalletsRecordsComeBackFromTheirShortForm(t *testing.T) {
+	slow.Medium(t)
+	t.Parallel()
+	const rounds, commands, each = 40, 20, 30
+	c, _ := busyCluster(t, 0)
+	c.trade(rounds)
+	for n := range commands {
+		m := new(protocol.Receive)
+		for i := range each {
+			id, origin := protocol.KeyOf(fmt.Sprint(n, " ", i)), pub(fmt.Sprint(i%3))
+			note := slices.Concat([]byte{protocol.RecordMark, 1}, id[:], origin[:], id[:i%5])
+			m.Records = append(m.Records, protocol.Void{Slot: protocol.PaymentID(id).Record(fmt.Sprint(i % 5)), Note: note, Deadline: c.now.Add(time.Minute)})
+		}
+		c.member("wallet").ok(m)
+	}
+	if !c.replicas[0].replica.store.Borrowing() {
+		t.Fatal("the log is not kept")
+	}
+	c.pass(untilCheckpoint)
+	for _, h := range c.replicas {
+		c.powerOff(h, 0)
+	}
+	c.wantSameRecords(rounds*13 + commands*each)
+}
+
 func TestKeptLogsOutlastPowerCutsAndAreCopied(t *testing.T) {
 	slow.Medium(t)
 	t.Parallel()
