@@ -38,6 +38,16 @@ func Digest(tag string, fields ...any) Hash {
 	return sum(wire.AppendCanonical(tagged(make([]byte, 0, 640), tag), fields...)) // Nearly all fit on the stack.
 }
 
+// LongDigest is Digest for what takes kilobytes, which would outgrow one buffer after another.
+func LongDigest(tag string, fields ...any) Hash {
+	buf := longTexts.Get().(*[]byte)
+	defer longTexts.Put(buf)
+	*buf = wire.AppendCanonical(tagged((*buf)[:0], tag), fields...)
+	return sum(*buf)
+}
+
+var longTexts = sync.Pool{New: func() any { return new([]byte) }}
+
 // Every node takes a few digests for each hop, and those spell their fields out with these, which takes half as long as Digest.
 
 func tagged(buf []byte, tag string) []byte {

@@ -39,5 +39,8 @@ func TestDigestsThatAreSpelledOutAreThoseOfTheirFields(t *testing.T) {
 			verdict.Leaf() != Digest("verdict", &verdict) || key.tagOf(plain, &bound) != Digest("sealed", &key.tag, &bound.Payment, &bound.Escrow, &bound.Beside, &plain) {
 			t.Fatalf("case %d differs", i)
 		}
+		if long := make([]byte, i%7<<10); LongDigest("test", &terms, &long) != Digest("test", &terms, &long) {
+			t.Fatalf("case %d differs when it is long", i)
+		}
 	}
 }

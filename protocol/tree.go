@@ -10,16 +10,22 @@ type Tree [][]Hash
 
 // TreeOf builds the tree of one leaf or more. Each must be a Digest.
 func TreeOf(leaves []Hash) Tree {
-	tree := Tree{leaves}
+	nodes, levels := 0, 1
+	for n := len(leaves); n > 1; levels++ {
+		n = (n + 1) / 2
+		nodes += n
+	}
+	tree, room := append(make(Tree, 0, levels), leaves), make([]Hash, nodes)
 	for level := leaves; len(level) > 1; {
-		next := make([]Hash, (len(level)+1)/2)
+		n := (len(level) + 1) / 2
+		next := room[:n:n]
 		for i := range next {
 			next[i] = level[2*i]
 			if 2*i+1 < len(level) {
 				next[i] = parent(level[2*i], level[2*i+1])
 			}
 		}
-		tree, level = append(tree, next), next
+		tree, level, room = append(tree, next), next, room[n:]
 	}
 	return tree
 }

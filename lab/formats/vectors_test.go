@@ -192,7 +192,7 @@ func (v *vectors) addTags(t *testing.T) {
 				continue
 			}
 			function := types.ExprString(call.Fun)
-			function = function[strings.LastIndexByte(function, '.')+1:]
+			function = strings.TrimPrefix(function[strings.LastIndexByte(function, '.')+1:], "Long")
 			tag, literal := call.Args[0].(*ast.BasicLit)
 			if !literal || function != "Digest" && function != "Secret" {
 				continue
