@@ -37,7 +37,9 @@ type conn struct {
 	taken     int       // Of that.
 	idleSince time.Time // When the deadline for reads was set, if that is an idle connection's.
 
-	watch watch
+	parser parser
+	header http.Header // Of each answer in turn.
+	watch  watch
 }
 
 func (s *Server) open(ctx context.Context, accepted net.Conn) *conn {
@@ -70,18 +72,18 @@ func (c *conn) serve(unusual *handover) {
 		c.close()
 		return
 	}
-	c.in = make([]byte, 0, usualHead)
+	c.in, c.header = make([]byte, 0, usualHead), http.Header{}
 	for first := true; ; first = false {
 		head, err := c.readHead(first)
 		if err != nil {
 			break
 		}
-		r, usual := parse(head)
-		if !usual {
+		r := c.parser.parse(head)
+		if r == nil {
 			unusual.give(c)
 			return
 		}
-		if c.taken += len(head); !c.answer(&r) {
+		if c.taken += len(head); !c.answer(r) {
 			break
 		}
 	}
@@ -139,12 +141,13 @@ type exchange struct {
 // answer reports whether the connection can take another request.
 func (c *conn) answer(r *http.Request) (reusable bool) {
 	ctx, cancel := context.WithCancel(c.values)
-	x := &exchange{body{conn: c, left: r.ContentLength}, response{conn: c, header: http.Header{}, last: r.Close}}
+	x := &exchange{body{conn: c, left: r.ContentLength}, response{conn: c, header: c.header, last: r.Close}}
 	defer func() {
 		c.endWatch()
 		cancel()
 		x.body.Close()
 		x.response.release()
+		clear(c.header)
 		if cause := recover(); cause != nil && cause != http.ErrAbortHandler {
 			slog.Error("a call has met a bug", "panic", cause, "stack", string(debug.Stack()))
 		}
@@ -152,6 +155,7 @@ func (c *conn) answer(r *http.Request) (reusable bool) {
 	if c.watch.begin(cancel); c.ctx.Err() != nil {
 		return false
 	}
+	r = r.WithContext(ctx) // The parser keeps its own.
 	r.RemoteAddr, r.Body = c.remote, http.NoBody
 	if r.ContentLength > 0 {
 		r.Body = &x.body
@@ -161,7 +165,7 @@ func (c *conn) answer(r *http.Request) (reusable bool) {
 	} else {
 		c.armWatch()
 	}
-	c.server.Handler.ServeHTTP(&x.response, r.WithContext(ctx))
+	c.server.Handler.ServeHTTP(&x.response, r)
 	return x.response.finish() && x.body.discard() && !r.Close
 }
 

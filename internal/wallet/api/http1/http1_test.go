@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -37,35 +38,50 @@ var heads = []string{
 
 func TestOnlyAHeadWithOneMeaningIsUsual(t *testing.T) {
 	for i, head := range heads {
-		if _, usual := parse([]byte(head)); usual != (i < 2) {
+		if usual := new(parser).parse([]byte(head)) != nil; usual != (i < 2) {
 			t.Errorf("%q: usual is %v", head, usual)
 		}
 	}
 }
 
 func FuzzAUsualHeadIsReadAsNetHTTPReadsIt(f *testing.F) {
-	for _, head := range heads {
-		f.Add([]byte(head))
+	lengths := []string{"2", "02", "31", "", "+2", " 2", "2 ", "9999999", "2\r\nExpect: 1", "2\r\nContent-Length: 2", "2\r\nX: 3"}
+	all := slices.Clone(heads)
+	for _, length := range lengths {
+		all = append(all, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: "+length+"\r\nY: z\r\n\r\n")
 	}
-	f.Fuzz(func(t *testing.T, text []byte) {
-		end := bytes.Index(text, []byte("\n\r\n"))
-		if end < 0 {
-			return
+	all = append(all, "PUT /b?c HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\nY: z\r\n\r\n", "\r\nHost: a\r\n\r\n")
+	for _, earlier := range all {
+		for _, head := range all {
+			f.Add([]byte(earlier), []byte(head))
 		}
-		got, usual := parse(text[:end+3])
-		if !usual {
-			return
-		}
-		rest := bufio.NewReader(bytes.NewReader(text[:end+3]))
-		want, err := http.ReadRequest(rest)
-		if err != nil || rest.Buffered() > 0 {
-			t.Fatalf("net/http leaves %d bytes: %v", rest.Buffered(), err)
-		}
-		delete(want.Header, "Host")
-		if want.Body = nil; !reflect.DeepEqual(&got, want) {
-			t.Fatalf("got %+v, and net/http %+v", &got, want)
+	}
+	f.Fuzz(func(t *testing.T, earlier, text []byte) {
+		var p parser
+		for _, text := range [][]byte{earlier, text, earlier} {
+			if end := bytes.Index(text, []byte("\n\r\n")); end >= 0 {
+				readLikeNetHTTP(t, &p, text[:end+3])
+			}
 		}
 	})
+}
+
+func readLikeNetHTTP(t *testing.T, p *parser, head []byte) {
+	got := p.parse(head)
+	if usual := new(parser).parse(head) != nil; usual != (got != nil) {
+		t.Fatalf("%q: usual is %v at first, and not after another head", head, usual)
+	} else if !usual {
+		return
+	}
+	rest := bufio.NewReader(bytes.NewReader(head))
+	want, err := http.ReadRequest(rest)
+	if err != nil || rest.Buffered() > 0 {
+		t.Fatalf("net/http leaves %d bytes: %v", rest.Buffered(), err)
+	}
+	delete(want.Header, "Host")
+	if want.Body = nil; !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v, and net/http %+v", got, want)
+	}
 }
 
 type pipes struct {
