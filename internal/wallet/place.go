@@ -24,7 +24,7 @@ func (w *Wallet) Eras() protocol.Lineage { return w.home.Eras() }
 func (w *Wallet) notifyPlace() {
 	at := Place{Through: w.Cursor(), Furthest: w.furthest, Era: w.home.Era(), Lapses: w.home.Lapses()}
 	if w.place == nil && w.rebuilt || w.place != nil && at != *w.place {
-		w.place = &at
+		w.place = new(at)
 		w.out.Notify(at)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 )
 
 // maxConns leaves descriptors for the wallet's links, which settle payments.
@@ -29,6 +30,12 @@ type place struct {
 
 type connKey struct{}
 
+// An ownConn is what a request knows of its connection.
+type ownConn struct {
+	net.Conn
+	uncounted atomic.Bool // It is the provider's, or has been closed. That is for good.
+}
+
 func newConns(max int) *conns {
 	return &conns{max: max, byHolder: map[string]*list.List{}, places: map[net.Conn]place{}}
 }
@@ -49,7 +56,7 @@ func (c *conns) opened(ctx context.Context, conn net.Conn) context.Context {
 		c.remove(oldest)
 		go oldest.Close() // Over TLS, that writes.
 	}
-	return context.WithValue(ctx, connKey{}, conn)
+	return context.WithValue(ctx, connKey{}, &ownConn{Conn: conn})
 }
 
 func (c *conns) closed(conn net.Conn) {
@@ -60,11 +67,16 @@ func (c *conns) closed(conn net.Conn) {
 
 // claim gives a request's connection to the holder of its token.
 func (c *conns) claim(r *http.Request, customer string) {
-	conn, _ := r.Context().Value(connKey{}).(net.Conn)
+	own, _ := r.Context().Value(connKey{}).(*ownConn)
+	if own == nil || own.uncounted.Load() {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.remove(conn) && customer != "" {
-		c.add(conn, customer)
+	if c.remove(own.Conn) && customer != "" {
+		c.add(own.Conn, customer)
+	} else {
+		own.uncounted.Store(true)
 	}
 }
 

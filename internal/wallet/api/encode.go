@@ -78,6 +78,9 @@ func appendError(text []byte, e *client.Error) []byte {
 
 // appendResult writes a batch's. In overload most orders have the same refusal, which is spelled only once.
 func appendResult(text []byte, r *client.BatchResult) []byte {
+	if len(r.Orders)+len(r.Accept)+len(r.Decline) == 0 {
+		return append(text, "{}"...)
+	}
 	var last *client.Error
 	var spelled []byte
 	start := len(text)
@@ -96,9 +99,6 @@ func appendResult(text []byte, r *client.BatchResult) []byte {
 	list(`,"orders":{"`, r.Orders)
 	list(`,"accept":{"`, r.Accept)
 	list(`,"decline":{"`, r.Decline)
-	if len(text) == start {
-		return append(text, "{}"...)
-	}
 	text[start] = '{'
 	return append(text, '}')
 }

@@ -30,11 +30,12 @@ func (c *Choice) Code(coder *wire.Coder) { coder.Fields(&c.On, &c.Since) }
 
 // in takes a row that it cannot read for a choice to be asked. It reads a suspended one too.
 func in(r state.Row) Choice {
-	var c Choice
-	if value := r.Stated(); value == nil || wire.Decode(value, &c) != nil {
-		return Choice{}
+	if value := r.Stated(); value != nil {
+		if c := new(Choice); wire.Decode(value, c) == nil {
+			return *c
+		}
 	}
-	return c
+	return Choice{}
 }
 
 func set(t *state.Tx, key string, c Choice) {
