@@ -26,10 +26,10 @@ type bargain struct {
 }
 
 // Bargain takes an atomic plan under a running committee, and founds another if that would allow
-// a cheaper plan, which scores better. It reports whether the payment should wait for that.
+// a cheaper plan, which scores better. It reports whether the payment should wait for that. The filter is the one that the plan was found with.
 func (m *Market) Bargain(p *Plan, o *Order, deadline protocol.Instant, usable Filter) (wait bool) {
 	m.closeBargain(deadline)
-	if o.Exact { // All its plans cost the same.
+	if o.Exact || p.cheapest { // All of an exact order's plans cost the same.
 		return false
 	}
 	cheaper := m.cheaperThan(p, o, usable)

@@ -58,3 +58,17 @@ func TestCheapListingsCannotUseUpANotarysSeats(t *testing.T) {
 		t.Errorf("n0 had one seat, and the wallet founded %q", g.founded)
 	}
 }
+
+func TestTheCheapestRouteOfAllIsNotSearchedForTwice(t *testing.T) {
+	g := newGlobe(t)
+	g.charter("n0 n1 n2 n3")
+	g.charter("n0 n1 n2 n4")
+	g.offerUnder("far", 200, "n4 n5 n6 n7")
+	asked, o := 0, &market.Order{Receiver: protocol.Address{Ledger: "B"}, Amount: 1e6, MaxCost: 2e6}
+	if g.Bargain(g.plan(protocol.Atomic, 0, 1e4), o, g.now, func(*market.Edge, protocol.Amount) bool { asked++; return true }) || asked > 0 {
+		t.Errorf("it looked at %d edges for a bargain", asked)
+	}
+	if g.offerUnder("far", 0, "n4 n5 n6 n7"); g.bargain() != "wait" {
+		t.Error("it does not wait for a committee for a cheaper route")
+	}
+}

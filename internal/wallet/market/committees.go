@@ -129,8 +129,8 @@ const (
 // common returns a part of a club that other wallets trust too, as far as that leaves enough for a committee.
 // One of those notaries serves more routes, so that fewer committees are needed.
 func (m *Market) common(club route.Club) uint64 {
-	for _, p := range m.listers {
-		if narrower := club.Join(p.club); p.Role == config.Wallet && narrower.F == club.F && narrower.Viable() {
+	for _, p := range m.wallets {
+		if narrower := club.Join(p.club); narrower.F == club.F && narrower.Viable() {
 			club = narrower
 		}
 	}
@@ -218,9 +218,9 @@ func (m *Market) foundAhead() {
 	m.beganAhead, m.askedAhead, m.hadAhead = cmp.Or(m.beganAhead, m.now), m.now, len(m.running())
 	var kinds []route.Club
 	lacking := false
-	for _, p := range m.listers {
+	for _, p := range m.wallets {
 		kind := m.withUs(p)
-		if p.Role != config.Wallet || p.Name == m.config.Name || !kind.Viable() || slices.Contains(kinds, kind) || len(kinds) == mostAhead {
+		if p.Name == m.config.Name || !kind.Viable() || slices.Contains(kinds, kind) || len(kinds) == mostAhead {
 			continue
 		}
 		o := Order{Receiver: protocol.Address{Ledger: p.Ledger}, Amount: 1, MaxCost: protocol.MaxAmount}

@@ -3,6 +3,7 @@ package market
 import (
 	"time"
 
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 )
 
@@ -31,6 +32,23 @@ func courseOf(e *Edge) *course {
 		e.Memo = c
 	}
 	return c
+}
+
+// expect warms what a filter reads of some edges. A wallet of a sparse network finds none of it in the cache.
+func expect(edges []*Edge) {
+	edges = edges[:min(len(edges), warm.Group)]
+	for _, e := range edges {
+		c, _ := e.Memo.(*course)
+		warm.Value(c)
+		warm.Value(&e.Connector.lost)
+		warm.Value(&e.Connector.outlook)
+	}
+	for _, e := range edges {
+		if c, _ := e.Memo.(*course); c != nil {
+			warm.Value(c.in)
+			warm.Value(c.out)
+		}
+	}
 }
 
 // drawn is courseOf, with its site and its crossing by the present atlas.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 )
 
@@ -27,27 +29,10 @@ const (
 // A party is a connector, or a ledger between the two ends.
 type party struct{ connector, ledger string }
 
-func (p *Plan) parties(yield func(party) bool) {
-	for i, e := range p.Edges {
-		if !yield(party{connector: e.Connector.Name}) || i > 0 && !yield(party{ledger: e.Pair.From}) {
-			return
-		}
-	}
-}
-
-func (p *Plan) has(who party) bool {
-	for other := range p.parties {
-		if other == who {
-			return true
-		}
-	}
-	return false
-}
-
 // timings are how much longer than their estimates our payments have taken.
 type timings struct {
 	parties   map[party]*timing
-	latest    [mostTimed]timed // Whoever was on them, in a ring.
+	latest    [mostTimed]recent // Whoever was on them, in a ring.
 	count     int
 	load      time.Duration     // A moving average of the excess, in which no one payment counts for much.
 	lapse     protocol.Instant  // When the next charge ends, or zero.
@@ -58,6 +43,12 @@ type timings struct {
 type timed struct {
 	plan   *Plan
 	excess time.Duration
+}
+
+// A recent payment has its parties at hand, since each judgement looks for one in all of them.
+type recent struct {
+	excess  time.Duration
+	parties [2 * config.MaxRoute]*timing
 }
 
 func (t timed) destination() string { return t.plan.Edges[len(t.plan.Edges)-1].Pair.To }
@@ -75,26 +66,37 @@ type timing struct {
 // Timed takes the time from a payment's first command to its receipt, if it waited for no customer.
 func (m *Market) Timed(p *Plan, how Locking, sender string, took time.Duration) {
 	t, excess := &m.timings, took-p.Delay.Locked[how]-p.Delay.Receipt
-	t.latest[t.count%mostTimed] = timed{p, excess}
+	latest := &t.latest[t.count%mostTimed]
+	*latest = recent{excess: excess}
 	t.count++
 	t.load += (min(max(excess, 0), mostLoad) - t.load) / mostTimed
 	for i, e := range p.Edges {
 		c := courseOf(e)
-		m.timeParty(&c.connector, party{connector: e.Connector.Name}, timed{p, excess})
+		if latest.parties[2*i] = m.timingOf(&c.connector, party{connector: e.Connector.Name}); i > 0 {
+			latest.parties[2*i+1] = m.timingOf(&c.from, party{ledger: e.Pair.From})
+		}
+	}
+	for i, e := range p.Edges {
+		m.timeParty(latest.parties[2*i], party{connector: e.Connector.Name}, timed{p, excess})
 		if i > 0 {
-			m.timeParty(&c.from, party{ledger: e.Pair.From}, timed{p, excess})
+			m.timeParty(latest.parties[2*i+1], party{ledger: e.Pair.From}, timed{p, excess})
 		}
 		e.Connector.serves(m.now, sender)
 	}
 }
 
-// timeParty adds a payment to a party's timing, and leaves that where the next will find it.
-func (m *Market) timeParty(known **timing, who party, payment timed) {
+// timingOf returns a party's, and leaves it where the next payment will find it.
+func (m *Market) timingOf(known **timing, who party) *timing {
 	if *known == nil {
 		*known = cmp.Or(m.timings.parties[who], &timing{since: m.now})
 		m.timings.parties[who] = *known
 	}
-	r := *known
+	warm.Value(*known)
+	return *known
+}
+
+// timeParty adds a payment to a party's timing.
+func (m *Market) timeParty(r *timing, who party, payment timed) {
 	if len(r.payments) < mostTimed {
 		r.payments = append(r.payments, payment)
 	} else {
@@ -111,7 +113,7 @@ func (m *Market) judge(who party, r *timing) {
 	slices.SortFunc(r.payments, func(a, b timed) int { return cmp.Compare(a.excess, b.excess) })
 	was, usual := *r, time.Duration(0)
 	if lowerQuartile(was.payments) >= Worthwhile {
-		usual = m.timings.usualWithout(who)
+		usual = m.timings.usualWithout(r)
 	}
 	*r = timing{since: m.now}
 	switch excess := lowerQuartile(was.payments) - usual; {
@@ -123,7 +125,7 @@ func (m *Market) judge(who party, r *timing) {
 		if !slowElsewhere {
 			r.only = to
 		}
-	case was.only != "" && was.charge != 0 && !m.timings.promptTo(was.only, who, was.payments):
+	case was.only != "" && was.charge != 0 && !m.timings.promptTo(was.only, r, was.payments):
 		r.charge, r.until, r.only = was.charge, was.until, was.only
 	}
 	if r.charge != was.charge || r.only != was.only {
@@ -136,7 +138,7 @@ func slower(excess, usual time.Duration) bool { return excess-usual >= max(Worth
 
 // promptTo reports whether a party's payments, in order of excess, show that it is no longer slow to one destination.
 // Those to others say nothing of that, and the slow ones that were under way when it was charged must not clear it.
-func (t *timings) promptTo(destination string, who party, sorted []timed) bool {
+func (t *timings) promptTo(destination string, who *timing, sorted []timed) bool {
 	own := slices.DeleteFunc(slices.Clone(sorted), func(p timed) bool { return p.destination() != destination })
 	return len(own) >= fewestTimed/2 && !slower(lowerQuartile(own), t.usualWithout(who))
 }
@@ -157,10 +159,10 @@ func setAsideCommonest(payments []timed) (commonest string, rest []timed) {
 }
 
 // usualWithout is the median excess of the latest payments that left a party out. It is zero if there are none, so that we try another way.
-func (t *timings) usualWithout(who party) time.Duration {
-	var excesses []time.Duration
-	for _, l := range t.latest[:min(t.count, mostTimed)] {
-		if !l.plan.has(who) {
+func (t *timings) usualWithout(who *timing) time.Duration {
+	excesses := make([]time.Duration, 0, mostTimed)
+	for i := range min(t.count, mostTimed) {
+		if l := &t.latest[i]; !slices.Contains(l.parties[:], who) {
 			excesses = append(excesses, l.excess)
 		}
 	}

@@ -2,6 +2,7 @@ package market
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ type lacking struct {
 	since  protocol.Instant // Zero if there is none.
 	urgent bool
 	prices []*Peer
+	delays map[string]bool  // Of these ledgers.
 	drawn  protocol.Instant // When the graph was last made ahead.
 }
 
@@ -32,13 +34,20 @@ func (m *Market) reviseWait() time.Duration {
 }
 
 // retime has the edges take a ledger's new delays, at once or soon.
-func (m *Market) retime(atOnce bool) {
+func (m *Market) retime(ledger string, atOnce bool) {
+	if m.revise(atOnce); m.lacking.delays == nil {
+		m.lacking.delays = map[string]bool{}
+	}
+	m.lacking.delays[ledger] = true
+}
+
+func (m *Market) revise(atOnce bool) {
 	m.lacking.since, m.lacking.urgent = cmp.Or(m.lacking.since, m.now), m.lacking.urgent || atOnce
 }
 
 // repriceSoon is reprice for hearsay, which comes from the whole network. The search after each lower price must begin afresh.
 func (m *Market) repriceSoon(p *Peer) {
-	if m.retime(false); !p.repriced {
+	if m.revise(false); !p.repriced {
 		p.repriced, m.lacking.prices = true, append(m.lacking.prices, p)
 	}
 }
@@ -61,8 +70,9 @@ func (m *Market) graph() *route.Graph[*Peer] {
 			m.reprice(p)
 		}
 		if l.since, l.urgent, l.prices = 0, false, nil; m.edges != nil {
-			m.edges.Retime(func(e *Edge) time.Duration { return m.crossing(e.Connector.Name, &e.Pair) })
+			m.edges.Retime(maps.Keys(l.delays), func(e *Edge) time.Duration { return m.crossing(e.Connector.Name, &e.Pair) })
 		}
+		l.delays = nil
 	}
 	if m.edges == nil {
 		m.edges = m.newGraph()

@@ -106,8 +106,8 @@ func (m *Market) review() {
 // inTouch reports whether we hear half of the wallets that we keep. If not, it may be we who are cut off, and then silence says nothing.
 func (m *Market) inTouch() bool {
 	others, linked := 0, 0
-	for _, p := range m.listers {
-		if p.Role == config.Wallet && p.watched && p.Name != m.config.Name {
+	for _, p := range m.wallets {
+		if p.watched && p.Name != m.config.Name {
 			if others++; p.linked {
 				linked++
 			}
@@ -166,7 +166,7 @@ func (m *Market) relayed(from *Peer, msg *protocol.Hearsay) {
 	if news && wellFormed(l) && m.hearing.checks.Allow(m.now, from.Name, 1) && signed(replica.Key, l.Statement(), l) {
 		wallet.ledgers = l
 		m.redrawSite(replica.Ledger)
-		m.retime(was == nil)
+		m.retime(replica.Ledger, was == nil)
 		m.spreader.Tell(m.now, replica.Ledger, msg, from.Name, was == nil)
 	}
 }

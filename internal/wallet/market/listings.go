@@ -163,7 +163,7 @@ func (m *Market) ListStanding(all, none bool) {
 		return
 	}
 	l.noStanding = none
-	for _, p := range m.listers {
+	for _, p := range m.wallets {
 		if p.watching {
 			m.out.SendLazily(p.Name, &protocol.Unattended{None: none})
 		}
@@ -190,7 +190,7 @@ func (m *Market) relist() {
 		return
 	}
 	m.list(m.listing.Trust)
-	for _, p := range m.listers {
+	for _, p := range m.wallets {
 		if p.watching {
 			m.out.SendLazily(p.Name, m.listing)
 		}
@@ -202,11 +202,11 @@ func (m *Market) ListedAtHome(replica string, l *protocol.Listing) {
 	if !slices.Contains(m.home.Replicas, replica) || !wellFormed(l) {
 		return
 	}
-	m.retime(m.listings.home == nil)
+	m.retime(m.home.ID, m.listings.home == nil)
 	m.listings.home = &protocol.Hearsay{Lister: replica, Listing: *l}
 	m.redrawSite(m.home.ID)
 	m.spreader.Tell(m.now, m.home.ID, m.listings.home, "", false)
-	for _, p := range m.listers {
+	for _, p := range m.wallets {
 		if p.watching {
 			m.relay(p)
 		}

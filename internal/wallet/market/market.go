@@ -36,6 +36,7 @@ type Market struct {
 
 	peers    map[string]*Peer
 	listers  []*Peer // Connectors and then wallets, in the directory's order.
+	wallets  []*Peer // The end of that. In a large network they are a tenth of it.
 	notaries []*Peer // Those we trust, in the order of our trust. Nil if not in the directory.
 	shut     bool    // See Open.
 	unheard  int
@@ -51,6 +52,7 @@ type Market struct {
 	meter    *delay.Meter
 	atlas    atlas
 	drawing  uint64 // Counts changes to the atlas.
+	missed   missed
 	timings  timings
 	archive  archive
 	keeper   keeper
@@ -288,6 +290,7 @@ func (m *Market) survey() {
 	for _, name := range slices.Concat(network.Names(config.Connector), network.Names(config.Wallet)) {
 		m.listers = append(m.listers, meet(network.Member(name)))
 	}
+	m.wallets = m.listers[len(network.Names(config.Connector)):]
 	m.notaries = make([]*Peer, len(m.listing.Trust.Notaries))
 	for i, key := range m.listing.Trust.Notaries {
 		if member := network.Identified(key); member != nil && member.Role == config.Notary {

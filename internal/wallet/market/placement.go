@@ -131,12 +131,18 @@ func (p *Plan) nearest(among uint64) (members uint64) {
 }
 
 // missedAnywhere is the notaries that any ledger lists. That is no reason to leave a committee, but will do to choose the next.
-func (m *Market) missedAnywhere() (notaries uint64) {
-	for i := range m.config.Network.Ledgers {
-		notaries |= m.site(m.config.Network.Ledgers[i].ID).ledger.missing
+// Each payment asks while a member lags, so it is worked out once for each drawing of the atlas.
+func (m *Market) missedAnywhere() uint64 {
+	if m.missed.drawing != m.drawing {
+		m.missed = missed{drawing: m.drawing}
+		for i := range m.config.Network.Ledgers {
+			m.missed.notaries |= m.site(m.config.Network.Ledgers[i].ID).ledger.missing
+		}
 	}
-	return notaries
+	return m.missed.notaries
 }
+
+type missed struct{ drawing, notaries uint64 }
 
 // Chosen takes note that a payment will use a plan, and founds a better committee for such plans when that would pay.
 func (m *Market) Chosen(p *Plan) {

@@ -51,6 +51,8 @@ type Plan struct {
 	trusted route.Club    // By all its parties, whichever committee it has.
 	sites   []*site       // Of its hops.
 	charge  time.Duration // On its parties, for excess delay.
+	// cheapest says that no route would cost less, whatever committee were founded for it.
+	cheapest bool
 }
 
 // Committee is the ID of a plan's, or zero.
@@ -196,7 +198,7 @@ type search struct {
 
 func (m *Market) newSearch(o *Order, mode protocol.Mode, usable Filter) search {
 	return search{m, o, mode, m.WalletOf(o.Receiver.Ledger), route.Query[*Peer]{
-		From: m.home.ID, To: o.Receiver.Ledger, Amount: o.Amount, MaxHops: config.MaxRoute, Usable: avoidingOwners(o, usable),
+		From: m.home.ID, To: o.Receiver.Ledger, Amount: o.Amount, MaxHops: config.MaxRoute, Usable: avoidingOwners(o, usable), Expect: expect,
 	}}
 }
 
@@ -234,6 +236,9 @@ func (s *search) best(club *route.Club, committees []running) *Plan {
 		return nil
 	}
 	cheapest := s.plan(r, committees)
+	if cheapest != nil && club != nil && q.Urgency == 0 {
+		cheapest.cheapest = *club == s.withUs(s.receiver)
+	}
 	q.Urgency = s.order.Urgency
 	if s.mode == protocol.Universal {
 		q.Urgency *= 2 // Each delay comes again on the way back.

@@ -37,6 +37,7 @@ type Spreader struct {
 	topics  map[string]*topic
 	waiting []*topic // Those with news that has no serial yet.
 	serial  uint64   // The latest.
+	order   []turn   // Every topic that has a serial, by that, and some serials that they had before.
 	readers []*reader
 	sent    flow.Limit       // By reader.
 	due     protocol.Instant // Zero if there is nothing to do.
@@ -52,6 +53,13 @@ type topic struct {
 	// What has been passed on of each kind is paid for, at one a gap, by then.
 	paid, paidRoutes protocol.Instant
 }
+
+type turn struct {
+	serial uint64
+	topic  *topic
+}
+
+func (t turn) past() bool { return t.topic.serial != t.serial }
 
 type reader struct {
 	name     string
@@ -145,12 +153,21 @@ func (s *Spreader) number(now protocol.Instant) {
 			room--
 		}
 		t.serial, t.waiting, t.routes = s.serial, false, false
+		s.order = append(s.order, turn{s.serial, t})
 		return true
 	})
+	if len(s.order) > 2*len(s.topics) {
+		s.order = slices.DeleteFunc(s.order, turn.past)
+	}
 }
 
 func (s *Spreader) serve(now protocol.Instant, r *reader) {
-	for _, t := range s.after(r.told) {
+	first, _ := slices.BinarySearchFunc(s.order, r.told+1, func(t turn, serial uint64) int { return cmp.Compare(t.serial, serial) })
+	for _, next := range s.order[first:] {
+		if next.past() {
+			continue
+		}
+		t := next.topic
 		if t.from != r.name || !r.informed { // It may have restarted since.
 			if wait := s.sent.Wait(now, r.name, 0); wait > 0 {
 				s.dueBy(now.Add(max(wait, gather)))
@@ -165,20 +182,6 @@ func (s *Spreader) serve(now protocol.Instant, r *reader) {
 		r.informed = true
 		s.out.Send(r.name, &protocol.Informed{})
 	}
-}
-
-// after returns the topics with later serials than one, in order.
-func (s *Spreader) after(serial uint64) (topics []*topic) {
-	if serial == s.serial {
-		return nil
-	}
-	for _, t := range s.topics {
-		if t.serial > serial {
-			topics = append(topics, t)
-		}
-	}
-	slices.SortFunc(topics, func(a, b *topic) int { return cmp.Compare(a.serial, b.serial) })
-	return topics
 }
 
 // size is at least a listing's bytes on a link.

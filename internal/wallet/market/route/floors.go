@@ -59,6 +59,7 @@ func (g *Graph[C]) takeFloors(name string, hops int) {
 type arc[C any] struct {
 	rate, fee float64
 	delay     time.Duration
+	club      Club // The edge's.
 	edge      *Edge[C]
 }
 
@@ -74,7 +75,7 @@ func (g *Graph[C]) arcsInto(ledger, before int) []arc[C] {
 		for _, e := range n.into {
 			if _, priced := e.Pair.Price(1); priced && g.floors.within[before][e.from].reached {
 				f := g.floors.within[before][e.from].then(&e.Pair, e.Delay)
-				arcs = append(arcs, arc[C]{f.rate, f.fee, f.delay, e})
+				arcs = append(arcs, arc[C]{f.rate, f.fee, f.delay, e.Club, e})
 			}
 		}
 		slices.SortStableFunc(arcs, func(a, b arc[C]) int { return cmp.Compare(a.rate, b.rate) })

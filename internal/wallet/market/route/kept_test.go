@@ -3,6 +3,7 @@ package route
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,6 +37,18 @@ func TestAKeptRouteChangesNoPrice(t *testing.T) {
 		forgetRoutes(fresh)
 		if got, want := keeping.Cheapest(q), fresh.Cheapest(q); got.Cost() != want.Cost() {
 			t.Fatalf("%d to %s costs %d, and not %d", q.Amount, q.To, got.Cost(), want.Cost())
+		}
+	}
+}
+
+func TestOnlyALedgersOwnEdgesAreRetimed(t *testing.T) {
+	g := hubs()
+	g.Retime(slices.Values([]string{"3", "20", "unknown"}), func(*Edge[int]) time.Duration { return time.Hour })
+	for i := range g.nodes {
+		for _, e := range g.nodes[i].into {
+			if its := func(ledger string) bool { return ledger == "3" || ledger == "20" }; (e.Delay == time.Hour) != (its(e.Pair.From) || its(e.Pair.To)) {
+				t.Fatalf("%s to %s takes %v", e.Pair.From, e.Pair.To, e.Delay)
+			}
 		}
 	}
 }

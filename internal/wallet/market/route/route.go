@@ -4,12 +4,14 @@ package route
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
 	"strings"
 	"time"
 
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 )
 
@@ -59,6 +61,7 @@ type Graph[C any] struct {
 
 	labels []label[C] // Scratch space, kept from one search to the next.
 	open   []int      // The labels yet to be extended, the most promising last.
+	edges  []*Edge[C] // See candidates.
 
 	loop    float64 // The least that a route could score by crossing some ledger twice.
 	maxHops int     // Zero, unless the search minds which ledgers each way has crossed.
@@ -72,6 +75,7 @@ type node[C any] struct {
 	kept [3]*Route[C]
 	arcs [][]arc[C] // By the number of edges that may come before. See arcsInto.
 	into []*Edge[C]
+	from []int32 // Where each of those begins, so that they need not be read for it.
 }
 
 // A label is a way from some ledger to the destination.
@@ -103,7 +107,7 @@ const (
 func (g *Graph[C]) Add(e Edge[C]) {
 	e.from = g.index(e.Pair.From)
 	to := &g.nodes[g.index(e.Pair.To)]
-	to.into, g.floors, g.clubs = append(to.into, &e), floors{}, nil
+	to.into, to.from, g.floors, g.clubs = append(to.into, &e), append(to.from, int32(e.from)), floors{}, nil
 }
 
 // Clubs returns those of the edges, each once. However large a network is, they are few.
@@ -153,10 +157,20 @@ func Reprice[C comparable](g *Graph[C], connector C, pair protocol.Pair) bool {
 	return true
 }
 
-// Retime gives every edge its present delay.
-func (g *Graph[C]) Retime(delay func(*Edge[C]) time.Duration) {
+// Retime gives each edge from or to some ledgers its present delay.
+func (g *Graph[C]) Retime(ledgers iter.Seq[string], delay func(*Edge[C]) time.Duration) {
+	changed := make([]bool, len(g.nodes))
+	for ledger := range ledgers {
+		if i, known := g.ledgers[ledger]; known {
+			changed[i] = true
+		}
+	}
 	for i := range g.nodes {
-		for _, e := range g.nodes[i].into {
+		for j, from := range g.nodes[i].from {
+			if !changed[i] && !changed[from] {
+				continue
+			}
+			e := g.nodes[i].into[j]
 			if d := delay(e); d != e.Delay {
 				e.Delay, g.floors = d, floors{}
 			}
@@ -201,6 +215,14 @@ type Query[C any] struct {
 	Charge func(e *Edge[C]) time.Duration
 	// Toll is likewise, but may grow with the amount that the edge pays out.
 	Toll func(e *Edge[C], out protocol.Amount) time.Duration
+	// Expect, unless nil, hears of edges that those three may soon be asked about. It can fetch what they will read.
+	Expect func(edges []*Edge[C])
+}
+
+func (q *Query[C]) expect(edges []*Edge[C]) {
+	if q.Expect != nil {
+		q.Expect(edges)
+	}
 }
 
 func (q *Query[C]) delayOf(e *Edge[C], out protocol.Amount) time.Duration {
@@ -316,6 +338,10 @@ func (q *Query[C]) scoreOf(edges []*Edge[C]) float64 {
 	cost, ok := q.Amount, 0 < len(edges) && len(edges) < q.MaxHops
 	var delay, gaps time.Duration
 	club := Club{Notaries: ^uint64(0)}
+	for _, e := range edges {
+		warm.Value(e)
+	}
+	q.expect(edges)
 	for i := len(edges) - 1; i >= 0 && ok; i-- {
 		e := edges[i]
 		if ok = q.Usable == nil || q.Usable(e, cost); ok {
@@ -355,24 +381,31 @@ func (g *Graph[C]) route(best int, earlier *Route[C], least time.Duration) *Rout
 	return &r.Route
 }
 
-func (g *Graph[C]) extend(q *Query[C], i int) {
-	l := g.labels[i]
-	before, cost := q.MaxHops-l.hops-1, float64(l.cost)
-	rest := g.floors.within[before]
+// candidates returns the edges by which a way might be extended within the bound. It reads none of them, but has them all fetched at once.
+func (g *Graph[C]) candidates(q *Query[C], l *label[C], before int) []*Edge[C] {
+	edges, cost := g.edges[:0], float64(l.cost)
 	for _, a := range g.arcsInto(l.ledger, before) {
 		if a.rate*cost > g.bound {
 			break
 		}
-		if (a.rate*cost+a.fee)*Score(1, a.delay+l.delay, q.Urgency) > g.bound {
-			continue
+		if (a.rate*cost+a.fee)*Score(1, a.delay+l.delay, q.Urgency) <= g.bound && (q.Club == nil || l.club.Join(a.club).Viable()) {
+			warm.Value(a.edge)
+			edges = append(edges, a.edge)
 		}
-		e := a.edge
+	}
+	g.edges = edges
+	return edges
+}
+
+func (g *Graph[C]) extend(q *Query[C], i int) {
+	l := g.labels[i]
+	before := q.MaxHops - l.hops - 1
+	rest, edges := g.floors.within[before], g.candidates(q, &l, before)
+	q.expect(edges)
+	for _, e := range edges {
 		next := label[C]{ledger: e.from, hops: l.hops + 1, delay: l.delay + q.delayOf(e, l.cost), edge: e, next: i}
 		if q.Club != nil {
 			next.club = l.club.Join(e.Club)
-			if !next.club.Viable() {
-				continue
-			}
 		}
 		step := time.Duration(1)
 		if q.MaxGaps != nil {
