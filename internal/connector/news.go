@@ -35,6 +35,7 @@ const (
 // News is what the wallets that watch us have been told of one account.
 type news struct {
 	readers []reader
+	places  map[string]int32 // Of those, by name. Nil when they have changed.
 
 	free, held protocol.Amount // At the last review.
 	excess     protocol.Amount // Likewise.
@@ -54,10 +55,14 @@ type reader struct {
 }
 
 func (n *news) find(wallet string) *reader {
-	for i := range n.readers {
-		if n.readers[i].wallet == wallet {
-			return &n.readers[i]
+	if n.places == nil {
+		n.places = make(map[string]int32, len(n.readers))
+		for i := range n.readers {
+			n.places[n.readers[i].wallet] = int32(i)
 		}
+	}
+	if i, found := n.places[wallet]; found {
+		return &n.readers[i]
 	}
 	return nil
 }
@@ -85,6 +90,7 @@ func (c *Connector) subscribe(wallet string) {
 func (c *Connector) unsubscribe(wallet string) {
 	for _, a := range c.accounts {
 		a.news.readers = slices.DeleteFunc(a.news.readers, func(r reader) bool { return r.wallet == wallet })
+		a.news.places = nil
 	}
 }
 
@@ -131,12 +137,24 @@ func (c *Connector) review(a *account, free protocol.Amount) {
 		n.paused = 0
 	}
 	o := offer{free: free, usable: min(free, c.freeFor(a, protocol.Universal)), universal: c.universalLeft(a)}
+	// Most wallets that watch us hold nothing of an account, and those all have the same line.
+	unseen, bare := a.pool.Held(), a.pool.Line(c.now, "", o.usable)
+	for i := 0; i < len(n.readers) && unseen > 0; i++ {
+		if r := &n.readers[i]; !r.idle(c.now) {
+			unseen -= a.pool.HeldFor(r.wallet)
+		}
+	}
 	for i := range n.readers {
 		r := &n.readers[i]
 		if brief && r.used < n.paused.Add(-pauseNear) && r.told.Ledger != "" {
 			continue
 		}
-		if o.line = (liquidity.Line{}); free > 0 {
+		switch {
+		case free == 0:
+			o.line = liquidity.Line{}
+		case a.pool.Held() == 0 || unseen == 0 && r.idle(c.now):
+			o.line = bare
+		default:
 			o.line = a.pool.Line(c.now, r.wallet, o.usable)
 		}
 		c.tell(a, r, &o)

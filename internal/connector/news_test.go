@@ -63,6 +63,20 @@ func TestALineShrinksAsOthersTakeTheMoney(t *testing.T) {
 	}
 }
 
+func TestAnIdleWalletsLineCountsWhatItStillHolds(t *testing.T) {
+	lineWith := func(origin func(*desk) string) protocol.Amount {
+		d := newDesk(t, vfs.NewMem())
+		d.accounts["B"].pool.Adopt(d.clock, liquidity.Request{Origin: origin(d), Amount: money / 4, Wait: time.Hour})
+		d.balance -= money / 4
+		d.show("B")
+		return d.told().Share
+	}
+	own := lineWith(func(d *desk) string { return d.accounts["B"].news.readers[0].wallet })
+	if others := lineWith(func(*desk) string { return "other" }); own <= others {
+		t.Errorf("its line is %d if it holds a quarter, and %d if another does", own, others)
+	}
+}
+
 func TestASwingingBalanceIsLittleNews(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
 	for i := range 10_000 {

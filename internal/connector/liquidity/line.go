@@ -17,16 +17,8 @@ const overlap = 6
 
 // Line offers each origin all the room that the others leave. Callers tell it when they have taken more.
 func (p *Pool) Line(now protocol.Instant, origin string, free protocol.Amount) (l Line) {
-	var own [Classes]protocol.Amount
-	for class := range Classes {
-		if p.held[class] == 0 {
-			continue
-		}
-		if h := p.shared[bucketKey{kind: Origin, class: class, name: origin}]; h != nil {
-			own[class] = h.amount
-			l.Held += h.amount
-		}
-	}
+	own := p.heldFor(origin)
+	l.Held = own[Brief] + own[Long] + own[Prompt]
 	limit := func(class Class, n uint64) protocol.Amount {
 		more := free
 		if !p.limits.Off {
@@ -47,6 +39,24 @@ func (p *Pool) Line(now protocol.Instant, origin string, free protocol.Amount) (
 	}
 	l.Most = max(l.Most, l.Any, l.Light, l.Prompt)
 	return l
+}
+
+// HeldFor is an origin's part of Held.
+func (p *Pool) HeldFor(origin string) protocol.Amount {
+	own := p.heldFor(origin)
+	return own[Brief] + own[Long] + own[Prompt]
+}
+
+func (p *Pool) heldFor(origin string) (own [Classes]protocol.Amount) {
+	for class := range Classes {
+		if p.held[class] == 0 {
+			continue
+		}
+		if h := p.shared[bucketKey{kind: Origin, class: class, name: origin}]; h != nil {
+			own[class] = h.amount
+		}
+	}
+	return own
 }
 
 // untilFull is how much of the free money a bucket can take before it holds n percent of what is then left. It is negative if it holds more.
