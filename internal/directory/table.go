@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -23,6 +24,7 @@ import (
 type Table struct {
 	data                []byte
 	rows, keys, records []byte
+	sieve               atomic.Pointer[sieve] // Nil until a name has been sought in vain.
 }
 
 const (
@@ -178,8 +180,18 @@ func (t *Table) find(name string) (i int, found bool) {
 
 func (t *Table) firm(name string) (f Firm, branches []protocol.Entry) {
 	defer runtime.KeepAlive(t)
+	if t == nil {
+		return Firm{}, nil
+	}
+	s := t.sieve.Load()
+	if s != nil && !s.passes(name) {
+		return Firm{}, nil
+	}
 	i, found := t.find(name)
 	if !found {
+		if s == nil {
+			t.sieve.Store(t.sift())
+		}
 		return Firm{}, nil
 	}
 	var record protocol.Directory
