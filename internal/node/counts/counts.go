@@ -5,7 +5,6 @@ package counts
 
 import (
 	"reflect"
-	"sync"
 	"sync/atomic"
 )
 
@@ -39,14 +38,15 @@ type Traffic struct {
 	Batches  uint64 `json:"batches"` // Those that had to leave because of such a message. Each is a packet, unless it is large.
 }
 
-type trafficKey struct {
-	to      string
-	message reflect.Type
+type trafficCounts struct {
+	to                string
+	message           reflect.Type
+	messages, batches atomic.Uint64
+	next              *trafficCounts
 }
 
-type trafficCounts struct{ messages, batches atomic.Uint64 }
-
-var traffic sync.Map // Of trafficKey to *trafficCounts.
+// traffic is a table of chains, which only grow. A node wakes with cold caches, and a sync.Map would miss them several times for each message.
+var traffic [128]atomic.Pointer[trafficCounts]
 
 // Message counts one that is sent to a role.
 func Message(to string, message any) { trafficOf(to, message).messages.Add(1) }
@@ -58,12 +58,17 @@ func trafficOf(to string, message any) *trafficCounts {
 	if message == nil {
 		return new(trafficCounts)
 	}
-	key := trafficKey{to, reflect.TypeOf(message)}
-	found, ok := traffic.Load(key)
-	if !ok {
-		found, _ = traffic.LoadOrStore(key, new(trafficCounts))
+	t := reflect.TypeOf(message)
+	chain := &traffic[(uint64(reflect.ValueOf(t).Pointer())+uint64(len(to)))*0x9e3779b97f4a7c15>>32%uint64(len(traffic))]
+	for {
+		first := chain.Load()
+		for c := first; c != nil; c = c.next {
+			if c.message == t && c.to == to {
+				return c
+			}
+		}
+		chain.CompareAndSwap(first, &trafficCounts{to: to, message: t, next: first})
 	}
-	return found.(*trafficCounts)
 }
 
 // Read returns every count since the process began, in no order.
@@ -72,10 +77,11 @@ func Read() (work map[string]uint64, sent []Traffic) {
 	for name, c := range counters {
 		work[name] = c.Load()
 	}
-	for k, v := range traffic.Range {
-		key, c := k.(trafficKey), v.(*trafficCounts)
-		t := Traffic{key.to, key.message.Elem().Name(), c.messages.Load(), c.batches.Load()}
-		work["messages"], sent = work["messages"]+t.Messages, append(sent, t)
+	for i := range traffic {
+		for c := traffic[i].Load(); c != nil; c = c.next {
+			t := Traffic{c.to, c.message.Elem().Name(), c.messages.Load(), c.batches.Load()}
+			work["messages"], sent = work["messages"]+t.Messages, append(sent, t)
+		}
 	}
 	return work, sent
 }
