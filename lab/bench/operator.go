@@ -121,15 +121,18 @@ func (o *operator) changes(m *protocol.Changes) {
 		o.view.committees[charter.Committee.ID()] = charter.Committee
 	}
 	o.view.age(at)
-	line := &history.Shown{At: at}
+	line, run := &history.Shown{At: at}, 0
 	for i := range m.Escrows {
 		e := &m.Escrows[i]
 		line.Change = history.ChangeIn(e, o.client.Payments()[i])
 		o.log.Add(line)
 		o.view.cursor = max(o.view.cursor, e.Cursor)
 		o.view.used = true
-		o.view.escrows[e.Terms.Committee]++
-		o.view.recent[e.Terms.Committee]++
+		if run++; i+1 == len(m.Escrows) || m.Escrows[i+1].Terms.Committee != e.Terms.Committee {
+			o.view.escrows[e.Terms.Committee] += run
+			o.view.recent[e.Terms.Committee] += run
+			run = 0
+		}
 		if e.State == protocol.Prepared {
 			o.holding[e.ID] = struct{}{}
 		} else {
