@@ -38,6 +38,7 @@ type closer struct {
 	followed   bool             // The keeper knows of the committee.
 	working    bool             // A job is under way.
 	retry      protocol.Instant // When one that has failed may be run again.
+	drawing    *stroll          // Of the latest draft.
 	draft      *closing.Draft
 	drawnFloor uint64 // The floor that the draft will allow.
 	signatures votes  // The latest from each member, not yet checked.
@@ -140,12 +141,16 @@ func (s *seat) drawClosing() {
 	if !s.desk.MayEndorse(count.ClosedOn) {
 		return
 	}
+	span, drawing := closing.Span{From: count.From, Until: count.Closed}, &stroll{stopped: s.stopped}
+	lasts := strollTime(span, s.closable())
+	s.drawing, pages = drawing, pages.Resting(drawing.rest)
 	s.beside(func() func() {
-		span, last := closing.Span{From: count.From, Until: count.Closed}, pages.Load(count.ClosedOn)
+		drawing.begin(lasts)
+		last := pages.Load(count.ClosedOn)
 		var draft *closing.Draft
 		var err error = archive.MissingPage(count.ClosedOn)
 		if last != nil {
-			draft, err = closing.Draw(&charter, span, last.Height, last.History, pages.Executed(span, count.Floor, count.ClosedOn, closingVerdicts))
+			draft, err = closing.Draw(&charter, span, last.Height, last.History, pages.Executed(span, count.Floor, count.ClosedOn, closingVerdicts), drawing.rest)
 		}
 		if page, failed := errors.AsType[archive.MissingPage](err); failed {
 			return func() { s.missing(uint64(page)); s.retry = s.clock.Add(time.Second) }
@@ -192,6 +197,9 @@ func (s *seat) askClosing(caller string, terms *protocol.Terms) {
 	// A member that has no log may have closings beyond its count.
 	if at := s.position(); s.keeper != nil && (terms.Deadline <= at.Closed || s.stranded()) {
 		s.keeper.Ask(caller, terms, terms.Deadline <= at.Sealed)
+		if s.drawing != nil && terms.Deadline > at.Sealed {
+			s.drawing.hurried.Store(true)
+		}
 	}
 }
 

@@ -25,6 +25,8 @@ type host struct {
 	keeper   *closings.Keeper // Nil for a core with no folder, which closes nothing.
 	// keepCharter, if set, puts a charter where it outlasts the store. It is called from jobs.
 	keepCharter func(*protocol.Charter) error
+	// stopped, unless nil, is closed when the node is to stop. It is for jobs.
+	stopped <-chan struct{}
 
 	// now is the wall clock, and is only for deadlines and charters. Every wait
 	// is measured on clock, which follows it but never goes back.

@@ -116,6 +116,7 @@ func serve(parent context.Context, c *config.Node, w node.World, dir string, fai
 	if err != nil {
 		stop(err)
 	}
+	core.stopped = ctx.Done()
 	core.keeper.UseStore(archive, c.StoreSettings().OnlyCopy)
 	core.readSpace(space.Read(w.Disk, dir)) // Before it can be asked for a seat.
 	defer space.Watch(ctx, logs.shell, w.Disk, dir)()

@@ -104,7 +104,7 @@ func (b *block) tree(encoded []byte) protocol.Tree {
 	for i := range b.Executed {
 		leaves = append(leaves, b.gap(i).Leaf(), protocol.Verdict{Payment: b.Executed[i].Payment, Execute: true}.Leaf())
 	}
-	return protocol.TreeOf(append(leaves, b.gap(len(b.Executed)).Leaf(), protocol.Digest("block of a closing", &encoded)))
+	return protocol.TreeOf(append(leaves, b.gap(len(b.Executed)).Leaf(), protocol.LongDigest("block of a closing", &encoded)))
 }
 
 // after is above the rank of every payment with a deadline.

@@ -22,8 +22,8 @@ type Draft struct {
 	source Source
 }
 
-// Draw makes the draft of the span that a log closed at some height.
-func Draw(charter *protocol.Charter, span Span, height uint64, history protocol.Hash, source Source) (*Draft, error) {
+// Draw makes the draft of the span that a log closed at some height. It calls rest after each block.
+func Draw(charter *protocol.Charter, span Span, height uint64, history protocol.Hash, source Source, rest func()) (*Draft, error) {
 	d := &Draft{Header: Header{Committee: charter.Committee, Grants: charter.Grants, Span: span, History: history}}
 	d.Seal = protocol.Seal{Committee: charter.Committee.ID(), Height: height}
 	watched := func(above protocol.Rank) (part []Executed, more bool, err error) {
@@ -37,6 +37,7 @@ func Draw(charter *protocol.Charter, span Span, height uint64, history protocol.
 		if d.source == nil {
 			d.body = append(d.body, slices.Clone(data))
 		}
+		rest()
 		return nil
 	})
 	if err != nil {

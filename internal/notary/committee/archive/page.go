@@ -50,7 +50,7 @@ func (p *Page) Digest() protocol.Hash {
 	if len(p.Batches) == 0 && p.Closes == 0 {
 		return digest
 	}
-	return protocol.Digest("page with batches", &digest, wire.List(&p.Batches), &p.Closes)
+	return protocol.LongDigest("page with batches", &digest, wire.List(&p.Batches), &p.Closes)
 }
 
 // Open computes the verdicts of a page, for the methods below.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -19,6 +20,9 @@ func Edge(t protocol.Instant) protocol.Instant {
 	const within = 1<<spanBits - 1
 	return max((max(t, 0)-within)|within, 0)
 }
+
+// Resting returns the same archive, for a job that is to call rest before each page that Executed or Floor reads.
+func (a Archive) Resting(rest func()) Archive { return Archive{a.index, rest} }
 
 // walk visits the rows of the index for the deadlines between two edges, in order for each of its two tables.
 func (a Archive) walk(span closing.Span, visit func(deadline protocol.Instant, page uint64, payments int) (more bool)) {
@@ -60,7 +64,6 @@ func (m MissingPage) Error() string { return fmt.Sprintf("page %d cannot be read
 // Executed gives the payments of a span that the first pages execute. It holds up to twice so many, and reads all their pages for each part.
 func (a Archive) Executed(span closing.Span, floor, pages uint64, most int) closing.Source {
 	return func(above protocol.Rank) (part []closing.Executed, more bool, err error) {
-		sort := func() { slices.SortFunc(part, func(a, b closing.Executed) int { return a.Compare(b.Rank) }) }
 		wanted := func(r protocol.Rank) bool {
 			return span.Has(r.Deadline) && r.Compare(above) > 0 && (!more || r.Compare(part[most-1].Rank) < 0)
 		}
@@ -68,12 +71,41 @@ func (a Archive) Executed(span closing.Span, floor, pages uint64, most int) clos
 		part = make([]closing.Executed, 0, min(verdicts, 2*most))
 		err = a.eachExecuted(span, numbers, wanted, func(e closing.Executed) {
 			if part = append(part, e); len(part) == 2*most {
-				sort()
+				sortByRank(part)
 				part, more = slices.Delete(part, most, len(part)), true
 			}
 		})
-		sort()
+		sortByRank(part)
 		return part, more, err
+	}
+}
+
+// sortByRank sorts small keys, and then moves each payment once. Those are five times as large, and far more than a cache holds.
+func sortByRank(part []closing.Executed) {
+	type key struct {
+		deadline protocol.Instant
+		prefix   uint32
+		from     int32
+	}
+	keys := make([]key, len(part))
+	for i := range part {
+		keys[i] = key{part[i].Deadline, binary.BigEndian.Uint32(part[i].Payment[:]), int32(i)}
+	}
+	slices.SortFunc(keys, func(a, b key) int {
+		if a.deadline != b.deadline {
+			return cmp.Compare(a.deadline, b.deadline)
+		} else if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return part[a.from].Compare(part[b.from].Rank)
+	})
+	for start := range int32(len(part)) { // Each cycle of the permutation in turn.
+		first, at := part[start], start
+		for keys[at].from != start {
+			from := keys[at].from
+			part[at], keys[at].from, at = part[from], at, from
+		}
+		part[at], keys[at].from = first, at
 	}
 }
 
@@ -91,6 +123,7 @@ func (a Archive) pagesOf(span closing.Span, floor, pages uint64) (_ []uint64, ve
 
 func (a Archive) eachExecuted(span closing.Span, numbers []uint64, wanted func(protocol.Rank) bool, add func(closing.Executed)) error {
 	for _, number := range numbers {
+		a.rest()
 		p := load[Page](a.Row(number))
 		if p == nil {
 			return MissingPage(number)
@@ -117,6 +150,7 @@ func (a Archive) eachExecuted(span closing.Span, numbers []uint64, wanted func(p
 // Floor raises one past each page, before some last, that has no deadline after an instant.
 func (a Archive) Floor(floor, last uint64, closed protocol.Instant) (_, missing uint64) {
 	for ; floor+1 < last; floor++ {
+		a.rest()
 		p := load[Page](a.Row(floor + 1))
 		if p == nil {
 			return floor, floor + 1

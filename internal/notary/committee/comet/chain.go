@@ -46,7 +46,7 @@ func (p *payload) Code(c *wire.Coder) { c.Fields(&p.entries, &p.skip) }
 
 // payloadOf reads a block's transactions. One that breaks the rules is empty.
 func payloadOf(txs [][]byte) (p payload) {
-	if len(txs) != 1 || count(txs[0], 0) > maxEntries || wire.Decode(txs[0], &p) != nil {
+	if len(txs) != 1 || count(txs[0], 0) > maxEntries || wire.DecodeInPlace(txs[0], &p) != nil {
 		return payload{}
 	}
 	return p
@@ -164,7 +164,7 @@ func entriesIn(row []byte) ([][]byte, bool) {
 		d     decided
 		block cmtproto.Block
 	)
-	if wire.Decode(row, &d) != nil || block.Unmarshal(d.block) != nil {
+	if wire.DecodeInPlace(row, &d) != nil || block.Unmarshal(d.block) != nil {
 		return nil, false
 	}
 	return payloadOf(block.Data.Txs).entries, true

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -132,13 +131,22 @@ func (j *journal) SignVote(chain string, v *cmtproto.Vote) error {
 	state.votes = append(state.votes, encode(&consensus.VoteMessage{Vote: own}))
 	changes := []store.Change{{Key: store.Journal.Key(l.id, votedRow), Value: wire.Encode(&state)}}
 	if s.LockedBlock != nil && s.LockedBlock != j.locked {
-		changes = append(changes, l.chain.lock(uint64(v.Height), sure(io.ReadAll(s.LockedBlockParts.GetReader())))...)
+		changes = append(changes, l.chain.lock(uint64(v.Height), whole(s.LockedBlockParts))...)
 	}
 	if err := j.save(state.signed, changes...); err != nil {
 		return err
 	}
 	j.locked, v.Signature = s.LockedBlock, own.Signature
 	return nil
+}
+
+// whole joins the parts of a block, which must all be there.
+func whole(parts *types.PartSet) []byte {
+	block := make([]byte, 0, parts.ByteSize())
+	for i := range int(parts.Total()) {
+		block = append(block, parts.GetPart(i).Bytes...)
+	}
+	return block
 }
 
 // recall looks for a vote of this member's at the step that it is about to sign. The others

@@ -347,6 +347,9 @@ func (o *Observer) answerFromArchive(now Time, sub *Submission) bool {
 // take adds to an inquiry as many of a queue's first answers as their sender can pay for, and reports whether that was all.
 func (o *Observer) take(now Time, q *inquiry, c checkable) bool {
 	purse := o.member.Credit.purse(now.Steady, c.batch.From, c.demoted)
+	if subs := c.submissions(); c.batch.Answers != nil && len(subs) > 1 {
+		o.payments.expect(c.batch.Answers.Verdicts()[subs[0].line:int(subs[len(subs)-1].line)+1], false)
+	}
 	for i := range c.submissions() {
 		switch sub := &c.submissions()[i]; {
 		case sub.taken:

@@ -66,7 +66,7 @@ type block struct {
 // Apply counts a block. Whatever is wrong in it is skipped, and harms nobody but its author.
 func (c *Count) Apply(data [][]byte, m Memory) (result Effect) {
 	history := c.History(c.Height)
-	history = protocol.Digest("log", &history, &data)
+	history = protocol.LongDigest("log", &history, &data)
 	c.Height++
 	c.Recent = append(c.Recent[max(len(c.Recent)+1-recentBlocks, 0):], history)
 	before := slices.Clone(c.Members)

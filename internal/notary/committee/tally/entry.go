@@ -169,7 +169,7 @@ func (e *Entry) Digest() protocol.Hash {
 	if e.plain() {
 		return digest
 	}
-	return protocol.Digest("log entry with batches", &digest, wire.List(&e.Parts), &e.Carried, wire.Optional(&e.Stance))
+	return protocol.LongDigest("log entry with batches", &digest, wire.List(&e.Parts), &e.Carried, wire.Optional(&e.Stance))
 }
 
 // plain reports whether the entry has only what the earlier release knew of.
