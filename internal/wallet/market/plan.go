@@ -47,12 +47,11 @@ type Plan struct {
 	Receiver *Peer
 	Charter  *protocol.Charter // Nil if a committee has first to be founded.
 	Delay    Delay
+	cheapest bool // No route would cost less, whatever committee were founded for it.
 
 	trusted route.Club    // By all its parties, whichever committee it has.
 	sites   []*site       // Of its hops.
 	charge  time.Duration // On its parties, for excess delay.
-	// cheapest says that no route would cost less, whatever committee were founded for it.
-	cheapest bool
 }
 
 // Committee is the ID of a plan's, or zero.
