@@ -15,18 +15,30 @@ import (
 // String appends a string.
 func String[S ~string](text []byte, before string, s S) []byte {
 	text = append(text, before...)
-	for i := range len(s) {
-		if !plain[s[i]] {
-			return json.AppendEscape(text, string(s), json.EscapeHTML)
-		}
+	if !allPlain(string(s)) {
+		return json.AppendEscape(text, string(s), json.EscapeHTML)
 	}
 	return append(append(append(text, '"'), s...), '"')
 }
 
-// plain says which bytes are never escaped.
-var plain = func() (table [256]bool) {
-	for b := ' '; b <= '~'; b++ {
-		table[b] = !strings.ContainsRune(`"\<>&`, b)
+// allPlain has one branch for eight bytes, since most of an event's text is IDs and keys.
+func allPlain(s string) bool {
+	var found uint8
+	for ; len(s) >= 8; s = s[8:] {
+		found |= special[s[0]] | special[s[1]] | special[s[2]] | special[s[3]] | special[s[4]] | special[s[5]] | special[s[6]] | special[s[7]]
+	}
+	for i := range len(s) {
+		found |= special[s[i]]
+	}
+	return found == 0
+}
+
+// special is zero for the bytes that are never escaped.
+var special = func() (table [256]uint8) {
+	for b := range rune(len(table)) {
+		if b < ' ' || b > '~' || strings.ContainsRune(`"\<>&`, b) {
+			table[b] = 1
+		}
 	}
 	return table
 }()
@@ -62,8 +74,29 @@ func SomeTime(text []byte, before string, t time.Time) []byte {
 	if t.IsZero() {
 		return text
 	}
-	return append(t.AppendFormat(append(append(text, before...), '"'), time.RFC3339Nano), '"')
+	text = append(append(text, before...), '"')
+	year, month, day := t.Date()
+	if t.Location() != time.UTC || year < 1970 || year > 9999 {
+		return append(t.AppendFormat(text, time.RFC3339Nano), '"')
+	}
+	// The library takes twice as long, and a payment's events have a dozen times.
+	second, part := uint(t.Unix()%(24*60*60)), uint(t.Nanosecond())
+	text = append(pair(pair(text, uint(year/100)), uint(year)), '-')
+	text = append(pair(append(pair(text, uint(month)), '-'), uint(day)), 'T')
+	text = append(pair(append(pair(text, second/3600), ':'), second/60%60), ':')
+	text = append(pair(text, second%60), '.', byte('0'+part/1e8))
+	text = pair(pair(pair(pair(text, part/1e6), part/1e4), part/100), part)
+	for text[len(text)-1] == '0' {
+		text = text[:len(text)-1]
+	}
+	if part == 0 {
+		text = text[:len(text)-1]
+	}
+	return append(text, 'Z', '"')
 }
+
+// pair appends the last two digits of a number.
+func pair(text []byte, n uint) []byte { return append(text, byte('0'+n/10%10), byte('0'+n%10)) }
 
 // digits spells four bytes at once.
 func digits(data uint32) uint64 {
