@@ -16,6 +16,8 @@ const (
 	// A reading costs about a round, so it waits for both of these.
 	idleEvery = 200 * time.Millisecond
 	idleWork  = 10 * time.Millisecond
+	// A node with hardly any work reads after idleRarely, since work is about to be moved to it.
+	idleRarely = 4 * time.Second
 	// A machine has no Leisure if it was idle for leastIdle, and all from ampleIdle. A reading over longer than idleStale hides a load that has just begun.
 	leastIdle = 0.15
 	ampleIdle = 0.3
@@ -42,7 +44,7 @@ type excuse struct {
 
 // review takes note of a round.
 func (e *excuse) review(now time.Time, took time.Duration) {
-	if e.worked += took; e.worked < idleWork || now.Sub(e.readAt) < idleEvery {
+	if e.worked += took; e.worked < idleWork && now.Sub(e.readAt) < idleRarely || now.Sub(e.readAt) < idleEvery {
 		return
 	}
 	was, period := e.last, now.Sub(e.readAt)

@@ -22,6 +22,7 @@
 //	stranded            answering for the past without the log
 //	winding             ending a committee that has lost its log
 //	behind              asking wallets to hold back
+//	crowded             asking them to do without it
 //	space               keeping its disk from filling
 //
 // Package batch is a receiver's answers as members keep them. Package observe checks Submits and makes the member's one observation, publish puts observations into the log,
@@ -67,6 +68,7 @@ type Notary struct {
 	founders   []string // The wallets that may have a committee founded. Empty for all.
 	nextChores protocol.Instant
 	load       load
+	crowding   crowding
 
 	seats     []*seat
 	retired   retired
@@ -131,6 +133,8 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		for _, s := range n.seats {
 			s.fast.Strain(time.Duration(m))
 		}
+	case node.Crowding:
+		n.crowding.latest = m
 	case node.Reload:
 		n.reload(m.Config)
 	case space.Reading:
@@ -247,6 +251,7 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 		n.confirmDirectory()
 		n.expirePledges()
 		n.weighBacklog()
+		n.tellCrowded()
 		n.inUse = slices.ContainsFunc(n.seats, func(s *seat) bool { return s.charter.Until > n.now && !s.unused() })
 		for _, s := range slices.Backward(n.seats) { // It may remove that one.
 			if s.warnOfDrops(); s.watchEnd() {

@@ -18,6 +18,8 @@ const (
 	// throughLog is what a verdict takes longer when a vote is missing, besides logTrips round trips among the members.
 	throughLog = 300 * time.Millisecond
 	logTrips   = 2
+	// straggling is what a member on a crowded machine costs, by missing seals and turns.
+	straggling = 50 * time.Millisecond
 
 	// A better committee is founded once it would have saved our payments minSaving within demandTime, or would be whole.
 	// The wait lets a member come back from a restart, and our figures settle.
@@ -84,9 +86,9 @@ func (p *Plan) verdict(members, unsound uint64) (settled, receipt time.Duration)
 		receipt = max(receipt, receiver.wallet.notaries[i]+home.ledger.notaries[i]+home.commit+home.toWallet)
 		furthest = max(furthest, receiver.wallet.notaries[i])
 	}
-	var detour time.Duration
+	detour := time.Duration(bits.OnesCount64(members&p.crowded)) * straggling
 	if n := bits.OnesCount64(members & unsound); n > 0 {
-		detour = time.Duration(n)*throughLog + logTrips*2*furthest
+		detour += time.Duration(n)*throughLog + logTrips*2*furthest
 	}
 	return max(settled, receipt) + detour, receipt + detour
 }
@@ -95,6 +97,7 @@ func (p *Plan) verdict(members, unsound uint64) (settled, receipt time.Duration)
 // Of those that are about as quick it takes the first, since payments that share a committee share its batches.
 func (m *Market) seat(p *Plan, committees []running) bool {
 	unsound, loaded := m.unsound(p), false
+	p.crowded = m.notariesCrowded()
 	for _, c := range committees {
 		if !p.trusted.Join(c.members).Viable() {
 			continue
@@ -149,6 +152,9 @@ func (m *Market) Chosen(p *Plan) {
 	}
 	if p.Charter != nil && m.loaded(p.Club) {
 		m.relieve(p)
+	}
+	if p.Charter != nil && p.Club.Notaries&p.crowded != 0 {
+		m.uncrowd(p)
 	}
 	if p.Charter == nil || p.Delay.Settled < Worthwhile {
 		return

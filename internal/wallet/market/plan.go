@@ -51,6 +51,7 @@ type Plan struct {
 	trusted route.Club    // By all its parties, whichever committee it has.
 	sites   []*site       // Of its hops.
 	charge  time.Duration // On its parties, for excess delay.
+	crowded uint64        // The notaries that say so of their machines.
 }
 
 // Committee is the ID of a plan's, or zero.
