@@ -1,9 +1,11 @@
 package notary
 
 import (
+	"encoding/binary"
 	"errors"
 	"time"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/closings"
 	"example.com/relay/internal/notary/closings/closing"
 	"example.com/relay/internal/notary/committee/archive"
@@ -43,11 +45,13 @@ type closer struct {
 	signatures votes  // The latest from each member, not yet checked.
 }
 
-// closable is how far the member would let the log close, by its own clock.
+// closable is how far the member would let the log close, by its own clock. Each committee's periods have a phase of their own: to draw a
+// closing takes a core for a second, and a machine may have members of several.
 func (s *seat) closable() protocol.Instant {
 	period := min(s.config.KeepsFor()/4, closeEvery)
 	past := s.now.Add(-max(period, leastLag))
-	return archive.Edge(past - past%protocol.Instant(period.Microseconds()))
+	phase := protocol.Instant(binary.BigEndian.Uint32(s.id[:]))
+	return archive.Edge(past - (past+phase)%protocol.Instant(period.Microseconds()))
 }
 
 // closePast is a chore.
@@ -108,6 +112,8 @@ func (s *seat) beside(work func() func()) {
 	s.working = true
 	disk := s.disk
 	s.out.Do(func() (any, error) {
+		node.BorrowThread()
+		defer node.ReturnThread()
 		then := work()
 		return closings.Done(func() { s.working = false; then() }), disk.Err()
 	})
