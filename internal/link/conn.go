@@ -28,6 +28,8 @@ const (
 	window        = 128 << 10
 	urgentWindow  = 4 * window
 	messageWeight = 64
+	// A notary judges an acceptance by when it was read, so a wallet's whole burst of them must not wait in the socket.
+	answersWindow = 2 * MaxMessage
 )
 
 // A conn is one connection.
@@ -90,6 +92,8 @@ func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 	}
 	if IsUrgent(m.role, peer.Role) {
 		c.events, c.window = m.urgent, urgentWindow
+	} else if m.role == config.Notary && peer.Role == config.Wallet {
+		c.window = answersWindow
 	}
 	// A ledger's log and streams carry everybody's payments. A replica or a wallet has those of only its own.
 	c.paced = peer.Role != config.Replica || m.role == config.Notary || m.ledger != "" && m.ledger != peer.Ledger
