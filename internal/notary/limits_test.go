@@ -28,6 +28,7 @@ func TestEachLimitOnAcceptancesHoldsWhatTheOneBeforeAdmits(t *testing.T) {
 		{"an acceptance through six busy connectors has the least weight", protocol.WeightOfAcceptance(consents(6, 10)), 1},
 		{"none is heavier than the heaviest", protocol.WeightOfAcceptance(consents(protocol.MaxConsents, protocol.MaxPath)), protocol.HeaviestAcceptance},
 		{"the payments in flight can be accepted at any weight", inFlight * protocol.HeaviestAcceptance, protocol.MaxAccepted},
+		{"it sends them at once, since they may share a deadline", inFlight, submit.Burst},
 		{"a notary takes answers as fast as a wallet sends them", submit.Rate, int(calls.PerSecond) * creditedPerToken},
 		{"it takes a wallet's burst even without the ledger's word", submit.Burst, int(calls.Burst)},
 		{"it keeps all that is unsettled, and all that has settled on its votes", protocol.MaxAccepted + observe.MaxVoted, observe.AcceptanceRoom},

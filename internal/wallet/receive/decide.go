@@ -30,6 +30,9 @@ const (
 	verdictTime = 1500 * time.Millisecond
 	// signedTogether is the fewest claims that are worth another goroutine.
 	signedTogether = 16
+	// While a burst of acceptances is within submitLatest of its deadlines, customers' calls have rushTime more of each round.
+	// The payments that it has already brought about would otherwise take most of the wallet's time, and those can wait.
+	rushTime = 25 * time.Millisecond
 )
 
 // submitting is how far an offer's answer has got.
@@ -49,6 +52,8 @@ type answering struct {
 	settling   flow.Timeout
 	claims     []*offer         // To be signed at the end of this round.
 	ended      bool             // Our part of this round has.
+	nearlyDue  int              // How many acceptances near their deadlines customers have given in it.
+	rushUntil  protocol.Instant // See favourCalls.
 	notaryNews protocol.Instant // The latest that hurryRepeats has acted on.
 }
 
@@ -94,9 +99,23 @@ func (r *Receiver) Decide(id protocol.PaymentID, receiver string, accept bool) *
 	case accept && !r.secure(o):
 		return customer.Refuse(protocol.Unavailable, "the notaries have no room for another acceptance, so the offer is not accepted: try again shortly")
 	default:
+		if accept && o.terms().Deadline.Sub(r.now) < submitLatest {
+			r.answering.nearlyDue++
+		}
 		r.decide(o, answerOf(accept), protocol.Declined)
 	}
 	return nil
+}
+
+// favourCalls ends a round. After a burst of acceptances that were nearly due more may come, as their callers are answered.
+func (r *Receiver) favourCalls() {
+	a := &r.answering
+	if a.nearlyDue >= protocol.MaxAnswers {
+		a.rushUntil = r.now.Add(submitLatest)
+	}
+	if a.nearlyDue = 0; r.now < a.rushUntil && a.rushUntil.Sub(r.now) <= submitLatest {
+		r.out.Favour(node.Favour{Time: rushTime})
+	}
 }
 
 // hasAnswer is answerAgain for an offer that is about to be given one. No rescue can follow a decline.
@@ -159,9 +178,9 @@ func (r *Receiver) decide(o *offer, a answer, orElse protocol.Refusal) {
 	}
 }
 
-// pressing reports whether an acceptance cannot wait while a restarted wallet checks all its other offers again.
+// pressing reports whether an acceptance cannot wait behind other chores: the repeats of a burst, or a restarted wallet's checks of all its offers.
 func (r *Receiver) pressing(o *offer) bool {
-	return o.answer == accepted && !r.Relisted() && o.terms().Deadline.Sub(r.now) < submitLatest
+	return o.answer == accepted && o.terms().Deadline.Sub(r.now) < submitLatest && (!r.Relisted() || r.submits.Ample(r.now))
 }
 
 func (r *Receiver) submitInTurn(o *offer) {

@@ -12,6 +12,8 @@ const (
 	LongestGap = 30 * time.Millisecond
 	// lateMargin allows for an answer's way to the farthest member, and for that member's clock.
 	lateMargin = 500 * time.Millisecond
+	// mostGathered is more than the busiest wallet has in a beat. A burst that waited would leave the notaries idle, and then come all at once.
+	mostGathered = 8 * protocol.MaxAnswers
 )
 
 // batches gathers answers until the next beat, and they are then signed. Each batch costs every notary a signature to check, and the log and
@@ -60,7 +62,8 @@ func (b *batches) passed() []waiter {
 	return passed
 }
 
-func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bool) {
+// add reports whether it is time for a flush, though the round has yet to end.
+func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bool) (full bool) {
 	terms := &answer.Terms
 	i := slices.IndexFunc(b.queues, func(q *queue) bool { return q.committee == terms.Committee && q.key == terms.Signer() })
 	if i < 0 {
@@ -70,7 +73,7 @@ func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bo
 	q := b.queues[i]
 	if repeat || terms.Deadline.Sub(now) < lateMargin {
 		q.slow = append(q.slow, *answer)
-		return
+		return len(q.slow) >= mostGathered
 	}
 	if len(q.fast) == 0 {
 		q.before, q.since, q.pressed = b.added, now, false
@@ -78,25 +81,33 @@ func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bo
 	q.pressed = q.pressed || terms.Deadline.Sub(b.beat.Next(now)) < lateMargin
 	b.added++
 	q.fast = append(q.fast, *answer)
+	return len(q.fast) >= mostGathered
 }
 
 // flush sends the batches that are due, and returns when the next will be, or zero. Late answers and repeats never wait.
+// The answers are only lent to send.
 func (b *batches) flush(now protocol.Instant, send func(answers []protocol.Response, fast bool)) (wake protocol.Instant) {
 	for _, q := range b.queues {
 		switch due := b.beat.Next(min(q.since, now)); {
 		case len(q.fast) == 0:
-		case due <= now || q.pressed:
+		case due <= now || q.pressed || len(q.fast) >= mostGathered:
 			for some := range slices.Chunk(q.fast, protocol.MaxAnswers) {
 				send(some, true)
 			}
-			q.fast = make([]protocol.Response, 0, min(len(q.fast)*5/4, 4096)) // The messages keep the last.
+			q.fast = emptied(q.fast)
 		case wake == 0 || due < wake:
 			wake = due
 		}
 		for some := range slices.Chunk(q.slow, protocol.MaxAnswers) {
 			send(some, false)
 		}
-		q.slow = nil
+		q.slow = emptied(q.slow)
 	}
 	return wake
+}
+
+// emptied keeps a list's room for the next round. In a burst, to grow it afresh costs more than to sign it.
+func emptied(answers []protocol.Response) []protocol.Response {
+	clear(answers)
+	return answers[:0]
 }

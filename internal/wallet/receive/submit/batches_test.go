@@ -64,6 +64,16 @@ func TestAnAnswerIsNotCalledSentWhileItWaitsForItsBatch(t *testing.T) {
 	}
 }
 
+func TestABurstDoesNotWaitForTheBeat(t *testing.T) {
+	b, now, flushed := &batches{beat: protocol.Beat{Every: protocol.LongestBeat}}, clock.Add(time.Millisecond), 0
+	for range mostGathered {
+		b.add(now, &protocol.Response{Terms: protocol.Terms{Deadline: now.Add(time.Second)}}, false)
+	}
+	if b.flush(now, func(answers []protocol.Response, _ bool) { flushed += len(answers) }); flushed != mostGathered {
+		t.Errorf("%d of %d have left", flushed, mostGathered)
+	}
+}
+
 func TestTheBeatMakesNoAnswerLate(t *testing.T) {
 	const ms = time.Millisecond
 	for left, want := range map[time.Duration]time.Duration{time.Minute: 199 * ms, lateMargin + 199*ms: 199 * ms, lateMargin + 198*ms: 0, lateMargin: 0, ms: 0} {

@@ -14,8 +14,9 @@ import (
 
 const (
 	// A notary allows us only so many answers. We keep within that, so that it is we who choose whose wait.
+	// The burst is all the payments that may be in flight, since they may share a deadline.
 	Rate  = 100_000
-	Burst = 25_000
+	Burst = 50_000
 	// Its link also reads only so many bytes, and a sender chooses how long an answer's consents are.
 	// These are half of the least that a link allows (link/pace.go).
 	Bytes      = 8 << 20
@@ -67,7 +68,9 @@ func (d *Desk) Add(now protocol.Instant, answer *protocol.Response, repeat bool)
 		size += 2 + len(ledger)
 	}
 	d.Charge(now, 1, max(size/usualDiscount, size-usualSize+usualSize/usualDiscount))
-	d.batches.add(now, answer, repeat)
+	if d.batches.add(now, answer, repeat) {
+		d.flush(now)
+	}
 }
 
 // MayRepeat reports whether an answer that was last sent at some time may go again.
@@ -86,6 +89,11 @@ func (d *Desk) Wait(now protocol.Instant) time.Duration {
 	return max(d.answers.Wait(now, "", 0), d.bytes.Wait(now, "", 0))
 }
 
+// Ample reports whether we are so far within them that an answer which goes out of turn takes nothing from those that wait.
+func (d *Desk) Ample(now protocol.Instant) bool {
+	return max(d.answers.Wait(now, "", Burst/16), d.bytes.Wait(now, "", BytesBurst/16)) == 0
+}
+
 // Sent is news that some answers have left. The front end calls it once the round's messages are with their links.
 type Sent func()
 
@@ -94,10 +102,14 @@ func (d *Desk) WhenSent(sent Sent) { d.batches.await(sent) }
 
 // Ready ends a round.
 func (d *Desk) Ready(now protocol.Instant) {
-	d.out.WakeAt(d.batches.flush(now, func(answers []protocol.Response, fast bool) { d.send(now, answers, fast) }))
+	d.out.WakeAt(d.flush(now))
 	for _, w := range d.batches.passed() {
 		d.out.Notify(w.sent)
 	}
+}
+
+func (d *Desk) flush(now protocol.Instant) (wake protocol.Instant) {
+	return d.batches.flush(now, func(answers []protocol.Response, fast bool) { d.send(now, answers, fast) })
 }
 
 // send signs some answers, and sends every member of their committee the same Submit.
