@@ -77,6 +77,7 @@ func (s *Sender) turnAway(p *payment) {
 	if s.now < p.queuedUntil {
 		s.waitUntil(p.queuedUntil, p)
 	} else {
+		s.noteLate(p)
 		s.close(p, s.whyLate())
 	}
 }

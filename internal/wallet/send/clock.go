@@ -28,6 +28,7 @@ func (s *Sender) byBothClocks(p *payment, why failure, goOn func()) {
 		return
 	}
 	s.park(p)
+	s.noteLate(p)
 	t, latest := p.ticket(), max(s.now, p.ordered)
 	s.orders.AskTime(func(ledger protocol.Instant) {
 		switch {

@@ -88,6 +88,9 @@ func (s *Sender) endHesitations() {
 
 // noRoom returns why a new order cannot be taken now, or nil. Orders to a ledger that is out of reach must leave room for those to others.
 func (s *Sender) noRoom(o *entry) *client.Error {
+	if refusal := s.noRoomIfLate(o); refusal != nil {
+		return refusal
+	}
 	s.endHesitations()
 	fits := func(class string) bool { return s.shares.hesitating.Fits(class, 1, o.Sender) }
 	switch stuck := &s.shares.stuck; {

@@ -42,6 +42,7 @@ type payment struct {
 	unattended  bool           // A caller has been told that it was taken, and waits only for events.
 	cleared     protocol.EraID // In which the bank's core last said what it has of the order.
 	overtaken   bool           // It had been shown when a restore came.
+	late        bool           // See late.go.
 	forgone     bool           // Its Prepare must not be repeated. See lost_refund.go.
 	keeping     keeping
 	awaitsRow   bool // Its row is on its way to our ledger, which may refuse it. So nobody has been told that it was taken.

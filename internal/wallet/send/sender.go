@@ -92,7 +92,8 @@ type Sender struct {
 
 	tenure
 	gate   *admission.Gate[*payment]
-	busy   *client.Error // What every order gets that the gate does not admit.
+	busy   *client.Error  // What every order gets that the gate does not admit.
+	late   map[string]int // By sender. See late.go.
 	shares shares
 	counts counts
 }
@@ -104,7 +105,7 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 		payments: map[slots.Key]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
 		standing: flow.Recent[protocol.Address, bool]{Size: maxStanding},
 		appeals:  newAppeals(),
-		gate:     admission.New[*payment](), shares: newShares(), counts: newCounts(),
+		gate:     admission.New[*payment](), late: map[string]int{}, shares: newShares(), counts: newCounts(),
 	}
 	s.orders = orders.NewDesk(c, home, m, rows, s.scribe)
 	s.Quotes = quote.NewDesk(c, out, home, m, s.orders, s.scribe, &s.inquiries, s.automatic)
