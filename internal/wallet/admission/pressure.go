@@ -24,6 +24,8 @@ const (
 
 // A Load is what the gate last found. Any goroutine may read it.
 type Load struct {
+	Serving atomic.Bool // Whether the wallet took orders when its owner last said.
+
 	pressure, window atomic.Int32
 	passes           atomic.Int64 // How many more orders may reach the core before the next review.
 }

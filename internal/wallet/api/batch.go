@@ -41,7 +41,9 @@ func (s *server) batch(r *request) (any, error) {
 }
 
 func (s *server) readBatch(r *request, open int) (b client.Batch, err error) {
-	if err := r.decodeUnless(&b, func(body []byte) error { return shedUnread(body, open, s.core.load) }); err != nil {
+	if err := r.decodeUnless(&b, func(body []byte) error {
+		return cmp.Or(s.refuseWhileOut(r, body), shedUnread(body, open, s.core.load))
+	}); err != nil {
 		return b, err
 	}
 	if items := len(b.Orders) + len(b.Accept) + len(b.Decline); items > client.MaxBatch {

@@ -2,9 +2,11 @@ package api
 
 import (
 	"bytes"
+	"errors"
 	"sync"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/admission"
@@ -23,10 +25,27 @@ func shedUnread(body []byte, open int, load *admission.Load) error {
 	if load.Pressure() < admission.Overloaded || load.Pass(bytes.Count(body, []byte(`"sender"`))) {
 		return nil
 	}
-	if open > 1 && len(body) > cheapBatch && !bytes.Contains(body, []byte(`"accept"`)) && !bytes.Contains(body, []byte(`"decline"`)) {
+	if open > 1 && onlyManyOrders(body) {
 		return customer.Later("the wallet is overloaded, and this token has a batch open already")
 	}
 	return nil
+}
+
+func onlyManyOrders(body []byte) bool {
+	return len(body) > cheapBatch && !bytes.Contains(body, []byte(`"accept"`)) && !bytes.Contains(body, []byte(`"decline"`))
+}
+
+// refuseWhileOut does not decode a large batch of orders that the core would refuse. Callers repeat those
+// while a wallet catches up, and would leave it no time to. The core has the last word, since it may have just begun to serve.
+func (s *server) refuseWhileOut(r *request, body []byte) error {
+	if s.core.load.Serving.Load() || !onlyManyOrders(body) {
+		return nil
+	}
+	_, err := s.core.Present(r.Context())
+	if refusal, refused := errors.AsType[*client.Error](err); refused {
+		refusal.RetryAfterMS = customer.RetryAfter.Milliseconds()
+	}
+	return err
 }
 
 // polls rations reads of payments' status while orders wait. Three cost as much as a payment, and customers make more the longer they wait.

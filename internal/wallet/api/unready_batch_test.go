@@ -7,13 +7,11 @@ import (
 	"testing"
 
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/pocket"
 )
 
 // Only the last order is at fault, so a wallet that names its fault has decoded all the others.
 func TestAWalletThatIsNotServingRefusesABatchUndecoded(t *testing.T) {
-	bugs.Open(t, 5110, bugs.Always)
 	n := pocket.New(t, local.Options{})
 	url, token, err := n.Local.API("A")
 	n.Check(err)

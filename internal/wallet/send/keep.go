@@ -177,6 +177,7 @@ func (s *Sender) placed(p *payment) {
 func (s *Sender) Serving(serving bool) {
 	s.noticeTerm()
 	began := serving && !s.serving
+	s.gate.Load.Serving.Store(serving)
 	if s.serving = serving; !began {
 		return
 	}
