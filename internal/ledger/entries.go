@@ -29,6 +29,7 @@ type proposal struct {
 	began    protocol.Instant // By our own clock.
 	entry    *book.Entry      // Without its commands.
 	commands []*intake.Command
+	filled   int64 // The portion, if it was full.
 }
 
 func (l *leader) entryGap() time.Duration { return max(entryGap, roundsPerEntry*l.strain.Period()) }
@@ -69,6 +70,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	if l.intake.Len() == 0 || !l.mayPropose(now) {
 		return
 	}
+	full := l.intake.Full()
 	commands, answered := l.intake.Verify(now, l.checker, l.directory, l.intake.Take())
 	l.answer(answered)
 	if len(commands) == 0 {
@@ -84,7 +86,9 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 			l.writer.Add(&c.Command)
 		}
 	}
-	l.enter(now, e, commands)
+	if l.enter(now, e, commands); full {
+		l.proposals[len(l.proposals)-1].filled = l.portion.size()
+	}
 	l.mayRunAhead(now) // For its wake-up.
 }
 
@@ -106,6 +110,7 @@ func (l *leader) apply(at raftlog.Position, data []byte) bool {
 	if !onlyRows(p.commands) {
 		l.lister.Committed(l.clock, l.clock.Sub(p.began), l.beat.Every, l.commands >= starvedCommands)
 	}
+	l.portion.committed(p.began, p.filled)
 	l.book.Enter(p.entry)
 	for _, c := range p.commands {
 		l.finish(c, l.carryOut(c))
@@ -142,7 +147,7 @@ func (l *leader) newEntry(logTime protocol.Instant) *book.Entry {
 // enter proposes an entry, which has those of some commands that are not turned away, and returns its index.
 func (l *leader) enter(now protocol.Instant, e *book.Entry, commands []*intake.Command) uint64 {
 	index := l.group.Propose(l.writer.Finish(*e))
-	l.proposals = append(l.proposals, proposal{index, now, e, commands})
+	l.proposals = append(l.proposals, proposal{index: index, began: now, entry: e, commands: commands})
 	l.paced, l.entered, l.commands = l.paced.Add(l.entryGap()), now, l.commands+len(commands)
 	return index
 }

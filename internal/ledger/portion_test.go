@@ -71,3 +71,59 @@ func TestAPortionShrinksWithLongRoundsAndGrowsBack(t *testing.T) {
 		t.Errorf("after short rounds, a long one, many more and short ones again, it is %v", got)
 	}
 }
+
+// entriesUnderLoad gives a ledger half an entry's bytes in each beat, and counts its entries in the second of two seconds.
+func (c *cluster) entriesUnderLoad() uint64 {
+	var before uint64
+	for i := range 2000 {
+		if i == 1000 {
+			before = c.leader().replica.book.History().Head().Index
+		}
+		p := escrow(protocol.Universal, slot("1", i), "carol", c.now.Add(time.Hour))
+		p.Route.Letters = [][]byte{make([]byte, 1<<10), make([]byte, 1<<10)}
+		c.request("wallet", p)
+		c.pass(ms)
+	}
+	return c.leader().replica.book.History().Head().Index - before
+}
+
+func TestALeaderWhoseRoundsAreShortKeepsItsBeat(t *testing.T) {
+	t.Parallel()
+	usual := withBeats(t, longest...).entriesUnderLoad()
+	for trouble, cause := range map[string]func(*cluster){
+		"on a full machine": func(c *cluster) { c.round(c.leader(), "", node.Strain(20*ms)) },
+		"after a pause of all its replicas": func(c *cluster) {
+			for _, h := range c.replicas {
+				h.paused = c.now.Add(900 * ms)
+			}
+			c.pass(900 * ms)
+		},
+	} {
+		c := withBeats(t, longest...)
+		cause(c)
+		if entries := c.entriesUnderLoad(); entries > usual+3 {
+			t.Errorf("%s it makes %d entries in a second, and otherwise %d", trouble, entries, usual)
+		}
+	}
+}
+
+func TestOnlyAFullEntryInShortRoundsRaisesAPortion(t *testing.T) {
+	var p portion
+	now := epoch
+	entry := func(rounds time.Duration, full bool) int {
+		began, filled := now.Add(ms), int64(0)
+		if full {
+			filled = p.size()
+		}
+		for range 2 {
+			now = now.Add(rounds)
+			p.endRound(now, node.MaxLag)
+		}
+		p.committed(began, filled)
+		return p.of(100)
+	}
+	got := [...]int{entry(ms, false), entry(longRound, true), entry(ms, true), entry(ms, true), entry(longRound+ms, false)}
+	if got != [...]int{20, 20, 30, 45, 19} {
+		t.Errorf("after an entry with room, a full one in slow rounds, two in short ones and a long round, it is %v", got)
+	}
+}
