@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"runtime"
@@ -16,7 +17,6 @@ import (
 
 // The notaries are back long before the deadline, and the receiver's wallet is not.
 func TestAnAcceptanceIsNotConfirmedWhileItWaitsForItsLinks(test *testing.T) {
-	bugs.Open(test, 5031, bugs.Always)
 	t := newLonePair(test, func(lonePair) {})
 	receiver, err := t.net.Client("B")
 	t.check(err)
@@ -29,14 +29,20 @@ func TestAnAcceptanceIsNotConfirmedWhileItWaitsForItsLinks(test *testing.T) {
 	for _, name := range notaries {
 		t.net.Kill(name)
 	}
-	if receiver.Accept(t.Context(), offers[0].ID) != nil {
-		return
+	patient, stop := context.WithTimeout(t.Context(), 3*time.Second) // The call waits for the notaries.
+	defer stop()
+	confirmed := receiver.Accept(patient, offers[0].ID) == nil
+	if confirmed {
+		t.net.Kill("B/wallet")
 	}
-	t.net.Kill("B/wallet")
 	for _, name := range notaries {
 		t.check(t.net.Start(name))
 	}
 	t.run("relay admin wait relay-net/nodes/N?/node.toml")
+	if !confirmed {
+		t.check(receiver.Accept(t.Context(), offers[0].ID))
+		t.net.Kill("B/wallet")
+	}
 	left := time.Until(order.Deadline).Round(time.Second)
 	if p, err := t.sender.Wait(t.Context(), order.Sender, order.Key); err != nil || p.State != client.Paid {
 		t.Errorf("its acceptance was confirmed, the notaries were back with %v left, and it is %s (%v)", left, p.State, err)

@@ -64,7 +64,7 @@ func (s *server) answerOffers(r *request, accept, decline []string) (unaccepted,
 	return refusals(all[:len(accept)], refusal), refusals(all[len(accept):], refusal), nil
 }
 
-// decide gives some answers, and returns once they have left and no crash could take them back. That is one visit to the core, unless some are to bills.
+// decide gives some answers, and returns once they are delivered and no crash could take them back. That is one visit to the core, unless some are to bills.
 // If it returns a refusal, none of them has had any effect.
 func (s *server) decide(r *request, all []decision) error {
 	ctx, rescue, sent := r.Context(), s.core.startRescue(all, r.customer), make(chan struct{})
@@ -77,7 +77,7 @@ func (s *server) decide(r *request, all []decision) error {
 		}
 		w.WhenSent(rescue.stop)
 		if given := givenOf(all); len(given) > 0 {
-			w.WhenSent(func() { close(sent) }, given...)
+			whenDelivered(w, func() { close(sent) }, given)
 		} else {
 			close(sent)
 		}
@@ -164,6 +164,18 @@ func givenOf(all []decision) []protocol.PaymentID {
 	return given
 }
 
+// whenDelivered runs in the core's turn, as done does. That follows once some offers' answers would outlive this process.
+func whenDelivered(w *wallet.Wallet, done func(), offers []protocol.PaymentID) {
+	left := 2
+	pass := func() {
+		if left--; left == 0 {
+			done()
+		}
+	}
+	w.WhenSent(pass, offers...)
+	w.WhenHeard(pass, offers...)
+}
+
 // whenSaved runs in the core's turn. It refuses the declines whose offers have been paid after all.
 func whenSaved(w *wallet.Wallet, all []decision, done wallet.Answer[error]) {
 	w.WhenSaved(givenOf(all), func(unsaved error) {
@@ -191,7 +203,7 @@ func (c core) Answer(ctx context.Context, answers []openpayments.Answer) ([]*cli
 			}
 		}
 		if slices.Contains(refusals, nil) {
-			w.WhenSent(func() { done(refusals, nil) }, awaited...)
+			whenDelivered(w, func() { done(refusals, nil) }, awaited)
 		} else {
 			done(refusals, nil)
 		}

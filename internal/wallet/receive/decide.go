@@ -39,6 +39,7 @@ const (
 type submitting struct {
 	answered     protocol.Instant
 	submits      int
+	serial       uint64              // Of the latest of those.
 	sent, latest protocol.Instant    // When it was last submitted, and is pressing again.
 	reported     bool                // Its sender has been told that it is here.
 	overdue      bool                // Its verdict is.
@@ -54,6 +55,7 @@ type answering struct {
 	ended      bool             // Our part of this round has.
 	nearlyDue  int              // How many acceptances near their deadlines customers have given in it.
 	rushUntil  protocol.Instant // See favourCalls.
+	asked      protocol.Instant // See attendHearings.
 	notaryNews protocol.Instant // The latest that hurryRepeats has acted on.
 }
 
@@ -221,7 +223,7 @@ func (r *Receiver) submit(o *offer) {
 	wait, longest := submitAgain<<2, submitAtLeast
 	if o.submits > 0 || o.answer == accepted || r.submits.TakeRation(o.terms().Committee, o.origin(), o.sender()) {
 		m := o.response(o.answer == accepted, r.home.Ledger.ID)
-		r.submits.Add(r.now, &m, o.repeat || o.submits > 0 || o.rescue.Load() == rescued)
+		o.serial = r.submits.Add(r.now, &m, o.repeat || o.submits > 0 || o.rescue.Load() == rescued)
 		if left := o.terms().Deadline.Sub(r.now); o.submits < lastChances && left > 2*submitSoonest {
 			longest = min(longest, left/2) // A link may have ended with it, and a repeat must still be in time.
 		}

@@ -23,7 +23,7 @@ const (
 // otherwise is kept out of the fast batches, or its sender could spoil them for everyone else.
 type batches struct {
 	queues  []*queue
-	added   uint64 // Counts the fast answers.
+	added   uint64 // Counts the answers, and so is the serial of the latest.
 	waiters []waiter
 	beat    protocol.Beat
 }
@@ -38,7 +38,7 @@ type queue struct {
 	pressed    bool             // One of those is too near its deadline to wait.
 }
 
-// A waiter waits for so many of the fast answers to have left.
+// A waiter waits for so many answers to have left.
 type waiter struct {
 	sent  Sent
 	added uint64
@@ -46,14 +46,20 @@ type waiter struct {
 
 func (b *batches) await(sent Sent) { b.waiters = append(b.waiters, waiter{sent, b.added}) }
 
-// passed returns the waiters whose answers have all been flushed, and forgets them.
-func (b *batches) passed() []waiter {
-	left, n := b.added, 0
+// left is the serial up to which all answers have been flushed. It must follow a flush.
+func (b *batches) left() uint64 {
+	left := b.added
 	for _, q := range b.queues {
 		if len(q.fast) > 0 {
 			left = min(left, q.before)
 		}
 	}
+	return left
+}
+
+// passed returns the waiters whose answers have all been flushed, and forgets them.
+func (b *batches) passed() []waiter {
+	left, n := b.left(), 0
 	for n < len(b.waiters) && b.waiters[n].added <= left {
 		n++
 	}
@@ -72,6 +78,7 @@ func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bo
 	}
 	q := b.queues[i]
 	if repeat || terms.Deadline.Sub(now) < lateMargin {
+		b.added++
 		q.slow = append(q.slow, *answer)
 		return len(q.slow) >= mostGathered
 	}

@@ -43,12 +43,14 @@ type Desk struct {
 	repeats        flow.Limit
 	batches        batches
 	rations        rations
+	read           map[string]*reader // By notary.
+	furthest       uint64             // The most that any has.
 }
 
 // New returns an empty one.
 func New(c *config.Node, out *node.Outbox, m *market.Market) *Desk {
 	return &Desk{
-		config: c, out: out, market: m,
+		config: c, out: out, market: m, read: map[string]*reader{},
 		answers: flow.Limit{PerSecond: Rate, Burst: Burst}, bytes: flow.Limit{PerSecond: Bytes, Burst: BytesBurst},
 		repeats: flow.Limit{PerSecond: repeatRate, Burst: repeatBurst},
 	}
@@ -60,8 +62,8 @@ func (d *Desk) Reload(c *config.Node) { d.config = c }
 // SetBeat says how long answers are gathered.
 func (d *Desk) SetBeat(every time.Duration) { d.batches.beat.Every = every }
 
-// Add puts an answer in the next batch for its committee. It is a repeat if any member may have had an answer to its payment before.
-func (d *Desk) Add(now protocol.Instant, answer *protocol.Response, repeat bool) {
+// Add puts an answer in the next batch for its committee, and returns its serial. It is a repeat if any member may have had an answer to its payment before.
+func (d *Desk) Add(now protocol.Instant, answer *protocol.Response, repeat bool) (serial uint64) {
 	const terms = 160
 	size := terms + protocol.SizeOfConsents(answer.Consents)
 	for _, ledger := range answer.Ledgers {
@@ -71,6 +73,7 @@ func (d *Desk) Add(now protocol.Instant, answer *protocol.Response, repeat bool)
 	if d.batches.add(now, answer, repeat) {
 		d.flush(now)
 	}
+	return d.batches.added
 }
 
 // MayRepeat reports whether an answer that was last sent at some time may go again.
