@@ -29,7 +29,7 @@ type proposal struct {
 	began    protocol.Instant // By our own clock.
 	entry    *book.Entry      // Without its commands.
 	commands []*intake.Command
-	filled   int64 // The portion, if it was full.
+	filled   int64 // The portion, if it was full and had no claim to make.
 }
 
 func (l *leader) entryGap() time.Duration { return max(entryGap, roundsPerEntry*l.strain.Period()) }
@@ -70,7 +70,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	if l.intake.Len() == 0 || !l.mayPropose(now) {
 		return
 	}
-	full := l.intake.Full()
+	full := l.intake.Full() && !l.intake.Pressed() // Claims keep no beat in any case, and are quicker in small entries.
 	commands, answered := l.intake.Verify(now, l.checker, l.directory, l.intake.Take())
 	l.answer(answered)
 	if len(commands) == 0 {
