@@ -1,18 +1,23 @@
 # 5070. An overloaded wallet stops paying, and uses up its orders' keys
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: twice the orders that a wallet can carry, with party data and short deadlines, and as a rule a restart
 - Found by: an independent trial (G7)
-- Tests: `TestAnOverloadedWalletStillPaysAfterARestart`
+- Tests: `TestABacklogOfLateOrdersIsRefusedWithItsKeysFree`, `TestOneSendersLateOrdersKeepOutOnlyItsOwn`, `TestAnOverloadedWalletStillPaysAfterARestart`
 
-**How it shows.** One wallet is ordered 7,000 payments a second, each with 2 KB of party data and 3 s to run. It is down for 4 s. From then on it pays nothing for as long as the demand lasts. It ends orders for good as `too_little_time`, where `busy` would leave their keys free. The trial also saw this with no restart.
+**How it showed.** One wallet was ordered 7,000 payments a second, each with 2 KB of party data and 3 s to run. It was down for 4 s. From then on it paid nothing for as long as the demand lasted, and ended each order for good as `too_little_time`. The trial also saw this with no restart.
 
-On four busy cores the trial's script showed it both in release 4.3 and in the present code. In each, none was paid from 25 to 40 s, and some 58,200 ended in that way. The test failed there too, with none of 119,000 paid. An earlier run of the script, which paid 6,900 a second before the restart, did not show it.
+**Cause.** An order that was already late passed the door, gave its credit back, read the ledger's time, and voided its slot with the whole order as the note. That costs nearly as much as a payment, and the wallet did 3,900 a second. No line formed, so the door saw no overload. The callers' backlog grew, and every order was late when it was read.
 
-**Cause,** by reading. An order that is already late still passes the door. It gives its credit back in `byBothClocks`, and then voids its slot with the whole order as the note. That write costs nearly as much as a payment, and holds no credit.
-So no line forms, and the door sees no overload. The callers' backlog grows faster than the wallet works it off, and every order is late when it is read.
+**The fix.** The wallet counts the orders that have run out of time and have yet to end. While 256 senders have some, or an order's own sender has 1,000, a new order with under 2 s left is refused as `busy`, with no read or write. The backlog drains at that pace, until orders come with time to spare, and the door then does its usual work.
+The bound is on those under way, and not on a rate, so it suits a wallet of any speed. It counts senders, so that one customer's stale orders cannot shut out another's short deadlines.
 
-**The fix to try.** Keep the credit until the void is saved, so that a line forms and the door refuses orders unread. We have not tried it.
+| One run each, on six cores | Paid a second before the restart | From 20 to 40 s | Ended as `too_little_time` |
+|---|---|---|---|
+| Before | 2,760 | 0 | 212,562 |
+| After | 2,610 | 2,900 | Not counted |
 
-**What to do meanwhile.** Have callers drop the orders whose deadlines have passed, or pause them until the wallet has caught up.
+**What we turned down.** This page had proposed to keep the credit until the void is saved. By our reading no line would form even so: a late order that finds no credit is at its last chance, and is voided at once without one.
+
+**Cost.** A batch of expired orders from over 256 senders has the rest refused as `busy`, and not as `too_little_time`. The repeat of an old order can get `busy` then too. A customer with 256 accounts can have others' orders refused, if those have under 2 s to run.

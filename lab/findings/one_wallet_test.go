@@ -7,6 +7,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 )
 
@@ -56,24 +57,32 @@ func restartAt(at workload.Millis) workload.Event {
 
 // The rate must be about twice what the wallet can carry.
 func TestAnOverloadedWalletStillPaysAfterARestart(t *testing.T) {
-	bugs.Open(t, 5070, bugs.Sometimes)
+	slow.Timed(t)
 	soonDue := func(r *workload.Row) { r.DeadlineMS = 3000 }
 	folder := oneWallet(t, 7000, 42, soonDue, workload.Mark{FromMS: 25_000, MinPercent: "2"}, restartAt(10_000))
 	bench(t, folder+" --parties 2048", "MISSED .* at least 2%")
 }
 
 func TestAWalletWithManyPaymentsOpenIsSoonBackUnderItsCallersRepeats(t *testing.T) {
-	bugs.Open(t, 5110, bugs.Sometimes)
+	slow.Timed(t)
 	t.Setenv("RELAY_SHARED_MACHINE", "on")
 	slowReceiver := func(r *workload.Row) { r.DeadlineMS, r.ActionMS = 30_000, 15_000 }
 	folder := oneWallet(t, 2000, 60, slowReceiver, workload.Mark{FromMS: 22_000, ToMS: new(workload.Millis(32_000)), MinPercent: "10"}, restartAt(18_000))
 	bench(t, folder+" --parties 1024", "MISSED .* at least 10%")
 }
 
+// together has every receiver accept a second before one deadline.
+func together(r *workload.Row) {
+	r.DeadlineMS, r.Action, r.ActionMS = 30_000-r.StartMS, workload.AtDeadline, -1000
+}
+
 func TestABurstOfAcceptancesASecondBeforeOneDeadlineIsPaid(t *testing.T) {
-	bugs.Open(t, 7651, bugs.Sometimes)
-	together := func(r *workload.Row) {
-		r.DeadlineMS, r.Action, r.ActionMS = 30_000-r.StartMS, workload.AtDeadline, -1000
-	}
+	slow.Timed(t)
 	bench(t, oneWallet(t, 1500, 20, together, workload.Mark{MinPercent: "1"}), "timely_unpaid")
+}
+
+func TestAllThePaymentsInFlightCanBeAcceptedInTheirLastSecond(t *testing.T) {
+	bugs.Open(t, 7820, bugs.Sometimes)
+	t.Setenv("RELAY_SHARED_MACHINE", "on")
+	bench(t, oneWallet(t, 2500, 20, together, workload.Mark{MinPercent: "1"}), "timely_unpaid")
 }
