@@ -62,6 +62,9 @@ func (r *Rounds) next(now protocol.Instant) protocol.Instant {
 		r.since = now
 	}
 	gap := min(r.every, protocol.LongestLedgerBeat) / roundsPerBeat
+	if r.Starved && r.every >= denseBeat { // Starved wallets are out of step, and each round would find a few of them.
+		gap = protocol.LongestLedgerBeat / roundsPerBeat
+	}
 	return protocol.Beat{Every: gap, Phase: gap * 4 / 5}.Next(r.since)
 }
 

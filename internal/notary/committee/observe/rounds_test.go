@@ -101,3 +101,18 @@ func TestStarvedLedgersGetABeatThoughFewPaymentsArrive(t *testing.T) {
 		t.Errorf("with full batches it is %v", got)
 	}
 }
+
+func TestAStarvedNetworksNotaryHasNoMoreRoundsThanUnderTheLongestBeat(t *testing.T) {
+	count := func(r Rounds) (rounds int) {
+		for now := protocol.Instant(1e15); now < protocol.Instant(1e15).Add(time.Second); now = now.Add(ms / 2) {
+			if r.next(now) <= now {
+				r.since, rounds = 0, rounds+1
+			}
+		}
+		return rounds
+	}
+	got := [...]int{count(Rounds{every: denseBeat}), count(Rounds{every: denseBeat, Starved: true}), count(Rounds{every: protocol.LongestBeat, Starved: true})}
+	if got != [...]int{80, 40, 40} {
+		t.Errorf("with answers always waiting, a second has %v rounds", got)
+	}
+}
