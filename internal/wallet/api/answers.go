@@ -77,7 +77,7 @@ func (s *server) decide(r *request, all []decision) error {
 		}
 		w.WhenSent(rescue.stop)
 		if given := givenOf(all); len(given) > 0 {
-			whenDelivered(w, func() { close(sent) }, given)
+			whenDelivered(ctx, w, func() { close(sent) }, given)
 		} else {
 			close(sent)
 		}
@@ -165,7 +165,7 @@ func givenOf(all []decision) []protocol.PaymentID {
 }
 
 // whenDelivered runs in the core's turn, as done does. That follows once some offers' answers would outlive this process.
-func whenDelivered(w *wallet.Wallet, done func(), offers []protocol.PaymentID) {
+func whenDelivered(ctx context.Context, w *wallet.Wallet, done func(), offers []protocol.PaymentID) {
 	left := 2
 	pass := func() {
 		if left--; left == 0 {
@@ -173,7 +173,7 @@ func whenDelivered(w *wallet.Wallet, done func(), offers []protocol.PaymentID) {
 		}
 	}
 	w.WhenSent(pass, offers...)
-	w.WhenHeard(pass, offers...)
+	w.WhenHeard(gone(ctx), pass, offers...)
 }
 
 // whenSaved runs in the core's turn. It refuses the declines whose offers have been paid after all.
@@ -203,7 +203,7 @@ func (c core) Answer(ctx context.Context, answers []openpayments.Answer) ([]*cli
 			}
 		}
 		if slices.Contains(refusals, nil) {
-			whenDelivered(w, func() { done(refusals, nil) }, awaited)
+			whenDelivered(ctx, w, func() { done(refusals, nil) }, awaited)
 		} else {
 			done(refusals, nil)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
 
@@ -20,12 +21,14 @@ const (
 type hearing struct {
 	offers []*offer
 	askAt  protocol.Instant
+	gone   customer.Gone
 	done   func()
 }
 
 // WhenHeard calls done once each of some offers that has an atomic acceptance has ended, or is past its deadline, or is known to its committee.
-func (r *Receiver) WhenHeard(done func(), offers ...protocol.PaymentID) {
-	h := hearing{make([]*offer, 0, len(offers)), r.now.Add(r.unasked()), done}
+// It forgets a caller that has gone.
+func (r *Receiver) WhenHeard(gone customer.Gone, done func(), offers ...protocol.PaymentID) {
+	h := hearing{make([]*offer, 0, len(offers)), r.now.Add(r.unasked()), gone, done}
 	for _, id := range offers {
 		if o := r.offers[id]; o != nil && o.answer == accepted && o.terms().Mode == protocol.Atomic {
 			h.offers = append(h.offers, o)
@@ -54,9 +57,13 @@ func (r *Receiver) attendHearings() {
 		for len(h.offers) > 0 && !r.unheard(h.offers[0]) {
 			h.offers = h.offers[1:]
 		}
-		if len(h.offers) == 0 {
+		switch {
+		case len(h.offers) == 0:
 			h.done()
-		} else if r.now >= h.askAt || h.askAt.Sub(r.now) > r.unasked() {
+		case r.now < h.askAt && h.askAt.Sub(r.now) <= r.unasked():
+		case h.gone():
+			h.offers = nil
+		default:
 			if committee := h.offers[0].terms().Committee; !slices.Contains(committees, committee) {
 				committees = append(committees, committee)
 			}

@@ -14,7 +14,7 @@ func acceptUnheard(t *testing.T) (c *counter, told *bool) {
 	c, ids := shownOffers(t, 1)
 	c.acceptAt(t, time.Second, ids)
 	told = new(bool)
-	c.WhenHeard(func() { *told = true }, ids...)
+	c.WhenHeard(func() bool { return false }, func() { *told = true }, ids...)
 	c.At(time.Second)
 	return c, told
 }
@@ -66,5 +66,14 @@ func TestACallDoesNotWaitForNotariesBeyondItsDeadline(t *testing.T) {
 	c, told := acceptUnheard(t)
 	if c.At(dueIn + time.Second); !*told {
 		t.Error("it still waits")
+	}
+}
+
+func TestACallerThatHasGoneIsForgottenThoughTheNotariesAreAway(t *testing.T) {
+	c, ids := shownOffers(t, 1)
+	c.acceptAt(t, time.Second, ids)
+	c.WhenHeard(func() bool { return true }, func() { t.Error("it is confirmed") }, ids...)
+	if c.At(2 * time.Second); len(c.hearings) > 0 {
+		t.Error("it is still kept")
 	}
 }
