@@ -14,8 +14,9 @@ import (
 
 const (
 	// A notary allows us only so many answers. We keep within that, so that it is we who choose whose wait.
+	// The burst is all the payments that may be in flight, since they may share a deadline.
 	Rate  = 100_000
-	Burst = 25_000
+	Burst = 50_000
 	// Its link also reads only so many bytes, and a sender chooses how long an answer's consents are.
 	// These are half of the least that a link allows (link/pace.go).
 	Bytes      = 8 << 20
@@ -42,12 +43,14 @@ type Desk struct {
 	repeats        flow.Limit
 	batches        batches
 	rations        rations
+	read           map[string]*reader // By notary.
+	furthest       uint64             // The most that any has.
 }
 
 // New returns an empty one.
 func New(c *config.Node, out *node.Outbox, m *market.Market) *Desk {
 	return &Desk{
-		config: c, out: out, market: m,
+		config: c, out: out, market: m, read: map[string]*reader{},
 		answers: flow.Limit{PerSecond: Rate, Burst: Burst}, bytes: flow.Limit{PerSecond: Bytes, Burst: BytesBurst},
 		repeats: flow.Limit{PerSecond: repeatRate, Burst: repeatBurst},
 	}
@@ -59,15 +62,18 @@ func (d *Desk) Reload(c *config.Node) { d.config = c }
 // SetBeat says how long answers are gathered.
 func (d *Desk) SetBeat(every time.Duration) { d.batches.beat.Every = every }
 
-// Add puts an answer in the next batch for its committee. It is a repeat if any member may have had an answer to its payment before.
-func (d *Desk) Add(now protocol.Instant, answer *protocol.Response, repeat bool) {
+// Add puts an answer in the next batch for its committee, and returns its serial. It is a repeat if any member may have had an answer to its payment before.
+func (d *Desk) Add(now protocol.Instant, answer *protocol.Response, repeat bool) (serial uint64) {
 	const terms = 160
 	size := terms + protocol.SizeOfConsents(answer.Consents)
 	for _, ledger := range answer.Ledgers {
 		size += 2 + len(ledger)
 	}
 	d.Charge(now, 1, max(size/usualDiscount, size-usualSize+usualSize/usualDiscount))
-	d.batches.add(now, answer, repeat)
+	if d.batches.add(now, answer, repeat) {
+		d.flush(now)
+	}
+	return d.batches.added
 }
 
 // MayRepeat reports whether an answer that was last sent at some time may go again.
@@ -86,6 +92,11 @@ func (d *Desk) Wait(now protocol.Instant) time.Duration {
 	return max(d.answers.Wait(now, "", 0), d.bytes.Wait(now, "", 0))
 }
 
+// Ample reports whether we are so far within them that an answer which goes out of turn takes nothing from those that wait.
+func (d *Desk) Ample(now protocol.Instant) bool {
+	return max(d.answers.Wait(now, "", Burst/16), d.bytes.Wait(now, "", BytesBurst/16)) == 0
+}
+
 // Sent is news that some answers have left. The front end calls it once the round's messages are with their links.
 type Sent func()
 
@@ -94,10 +105,14 @@ func (d *Desk) WhenSent(sent Sent) { d.batches.await(sent) }
 
 // Ready ends a round.
 func (d *Desk) Ready(now protocol.Instant) {
-	d.out.WakeAt(d.batches.flush(now, func(answers []protocol.Response, fast bool) { d.send(now, answers, fast) }))
+	d.out.WakeAt(d.flush(now))
 	for _, w := range d.batches.passed() {
 		d.out.Notify(w.sent)
 	}
+}
+
+func (d *Desk) flush(now protocol.Instant) (wake protocol.Instant) {
+	return d.batches.flush(now, func(answers []protocol.Response, fast bool) { d.send(now, answers, fast) })
 }
 
 // send signs some answers, and sends every member of their committee the same Submit.
