@@ -11,6 +11,7 @@ func init() {
 	wire.Register[HandOver](178)
 	wire.Register[Outranked](179)
 	wire.Register[Venues](199)
+	wire.Register[Callers](198)
 }
 
 // StandBy tells a leader that a waiting node is ready to be active. It holds until the link ends, or it is answered by TakeOver.
@@ -45,3 +46,8 @@ type Venues struct {
 }
 
 func (m *Venues) Code(c *wire.Coder) { c.Fields(&m.Ledgers, &m.Former) }
+
+// Callers tells a connector's waiting node of some wallets that have had a link with the active one, so that it greets those first if it takes over.
+type Callers struct{ Wallets []string }
+
+func (m *Callers) Code(c *wire.Coder) { c.Fields(&m.Wallets) }
