@@ -22,7 +22,7 @@ func (m *Mesh) SendAhead(to string, message wire.Value) {
 	if p.second == nil && len(p.conns) > 0 && dialable(member) && member.Role == config.Replica {
 		p.second = m.newConn(member, false)
 		p.second.second = true
-		go p.second.dial(member, 0)
+		go p.second.dial(member, 0, nil, false)
 	}
 	if p.second == nil || !p.second.made() {
 		m.Send(to, message)

@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,10 +37,11 @@ type answer struct {
 
 // An elder is a dial's first attempt.
 type elder struct {
-	ctx    context.Context // It is done once the attempt can give no answer.
-	end    context.CancelFunc
-	answer chan answer
-	began  time.Time
+	ctx     context.Context // It is done once the attempt can give no answer.
+	end     context.CancelFunc
+	answer  chan answer
+	began   time.Time
+	counted bool // Among the mesh's heirlooms.
 }
 
 // knock tries to connect, and offers its answer until ctx is done, or for heirTime.
@@ -74,6 +76,21 @@ func (m *Mesh) elderFor(dialer *net.Dialer, address string) (e *elder, inherited
 	return e, false
 }
 
+// bequeath leaves an attempt to the next dial of its address, unless it is one too many.
+func (m *Mesh) bequeath(address string, e *elder, rationed bool) {
+	if rationed && !e.counted {
+		e.counted = true
+		context.AfterFunc(e.ctx, func() { m.heirlooms.Add(-1) })
+		if m.heirlooms.Add(1) > mostElders {
+			e.end()
+			return
+		}
+	}
+	if old, crossed := m.elders.Swap(address, e); crossed {
+		old.(*elder).end()
+	}
+}
+
 // connectSoon returns the first of its attempts to be answered, and since when that answer has been awaited.
 func (m *Mesh) connectSoon(ctx context.Context, dialer *net.Dialer, address string) (c net.Conn, since time.Time, err error) {
 	first, inherited := m.elderFor(dialer, address)
@@ -84,6 +101,13 @@ func (m *Mesh) connectSoon(ctx context.Context, dialer *net.Dialer, address stri
 		brief, end := context.WithDeadline(dial, at.Add(briefAttempt))
 		defer end()
 		knock(brief, dialer, address, others)
+	}
+	var queued atomic.Bool
+	tryInTurn := func() {
+		if rationOf(ctx).await(dial) {
+			queued.Store(false)
+			try(nextBeat().Add(-beat))
+		}
 	}
 	if inherited {
 		due = nextBeat()
@@ -97,17 +121,14 @@ func (m *Mesh) connectSoon(ctx context.Context, dialer *net.Dialer, address stri
 		case a = <-first.answer:
 		case a = <-others:
 		case <-next.C:
-			due = nextBeat()
-			next.Reset(time.Until(due))
-			if !otherPickedUp(ctx) {
-				go try(due.Add(-beat))
+			next.Reset(time.Until(nextBeat()))
+			if !otherPickedUp(ctx) && !queued.Swap(true) {
+				go tryInTurn()
 			}
 			continue
 		case <-dial.Done():
 			if a.err = dial.Err(); ctx.Err() == nil {
-				if old, crossed := m.elders.Swap(address, first); crossed {
-					old.(*elder).end()
-				}
+				m.bequeath(address, first, rationOf(ctx) != nil)
 				return nil, first.began, a.err
 			}
 		}

@@ -96,7 +96,7 @@ func (m *Mesh) searchNodes(ctx context.Context, want *config.Member, try attempt
 			select {
 			case <-ctx.Done():
 			case <-time.After(dialEvery):
-				ok = !otherPickedUp(ctx) && m.search(ctx, address, try)
+				ok = !otherPickedUp(ctx) && rationOf(ctx).await(ctx) && m.search(ctx, address, try)
 			}
 		}
 		stop()

@@ -17,9 +17,10 @@ const (
 
 type file chan struct{}
 
+func trades(r config.Role) bool { return r == config.Wallet || r == config.Connector }
+
 // await returns when a handshake between two kinds of node may begin.
 func (f file) await(ctx context.Context, own, peer config.Role) {
-	trades := func(r config.Role) bool { return r == config.Wallet || r == config.Connector }
 	if !trades(own) || !trades(peer) {
 		return
 	}

@@ -73,23 +73,25 @@ type Mesh struct {
 	// Introduce, if set before Listen or Send, is given a later entry or a newcomer's papers that have come in a handshake. It returns once the directory has that.
 	Introduce func(context.Context, *protocol.Directory)
 
-	ctx       context.Context
-	lookUp    func(ctx context.Context, network, host string) ([]netip.Addr, error)
-	own       atomic.Pointer[credentials]
-	role      config.Role // Of its own member,
-	ledger    string      // and that member's, if it is a replica or a wallet.
-	directory atomic.Pointer[config.Directory]
-	unlisten  func() // Nil unless it listens.
-	rateMu    sync.Mutex
-	rate      flow.Limit // Of what each peer sends.
-	urgent    chan Event
-	events    chan Event
-	peers     map[string]*peer
-	sending   sync.Map // Each peer's first connection, by its firm's identity.
-	arriving  sync.Map // Each arrival that the owner has yet to hear of.
-	elders    sync.Map // By address, the attempt that a dial has left to the next.
-	watchdog  watchdog
-	file      file
+	ctx             context.Context
+	lookUp          func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	own             atomic.Pointer[credentials]
+	role            config.Role // Of its own member,
+	ledger          string      // and that member's, if it is a replica or a wallet.
+	directory       atomic.Pointer[config.Directory]
+	unlisten        func() // Nil unless it listens.
+	rateMu          sync.Mutex
+	rate            flow.Limit // Of what each peer sends.
+	urgent          chan Event
+	events          chan Event
+	peers           map[string]*peer
+	sending         sync.Map     // Each peer's first connection, by its firm's identity.
+	arriving        sync.Map     // Each arrival that the owner has yet to hear of.
+	elders          sync.Map     // By address, the attempt that a dial has left to the next.
+	heirlooms       atomic.Int32 // How many of those a ration covers.
+	lately, longAgo ration       // For peers that went then.
+	watchdog        watchdog
+	file            file
 	driver
 	versions   versions
 	reception  reception
@@ -111,6 +113,7 @@ type peer struct {
 	due     time.Time    // When the batch must leave,
 	cause   wire.Value   // and for whose sake.
 	backoff time.Duration
+	absence absence
 	dialled time.Time // When the last dial began, after its pause.
 
 	second *conn  // See ahead.go.
@@ -306,7 +309,7 @@ func (m *Mesh) handleChange(p *peer, e Event, deliver func(from string, message 
 
 // handle skips a message that a later release has added, so that such a one can be rolled out.
 func (m *Mesh) handle(c *conn, message wire.Value, deliver func(from string, message any)) {
-	c.link.backoff = 0
+	c.link.backoff, c.link.absence = 0, absence{}
 	if unknown, ok := message.(*wire.Unrecognized); ok {
 		c.skipping.Do(func() {
 			slog.Warn("skipping a message that this release does not know", "peer", c.peer, "number", unknown.Number)
@@ -444,7 +447,8 @@ func (m *Mesh) connect(p *peer) bool {
 		pause = min(pause, rand.N(minBackoff))
 	}
 	p.dialled = time.Now().Add(pause)
-	go c.dial(member, pause)
+	ration, waits := m.rationFor(p, member)
+	go c.dial(member, pause, ration, waits)
 	return true
 }
 

@@ -31,13 +31,6 @@ const (
 	slowDial = 400 * time.Millisecond
 )
 
-// keepAlive finds a peer that lost power while the link was idle.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5}
-
-// seldom is for an end that only serves. Most links are between a wallet and a connector or a notary, and are idle, so that their probes would be a
-// third of a busy network's packets. The wallet's own end finds a peer that has gone, and a wallet that comes back replaces its link.
-var seldom = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute, Interval: time.Second, Count: 5}
-
 // Credentials prove possession of a key. There is no certificate authority: the key in the certificate is looked up in
 // the directory. The certificate may also carry the firm's entry, for a peer that has not heard of a change of key.
 type credentials struct {
@@ -223,9 +216,7 @@ func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave 
 		raw.Close()
 		return
 	}
-	if member.Role == config.Wallet && (m.role == config.Connector || m.role == config.Notary) {
-		_ = raw.(*net.TCPConn).SetKeepAliveConfig(seldom) // Otherwise it keeps the usual one.
-	}
+	m.setProbes(socket, member)
 	c := m.newConn(member, true)
 	c.second, c.certificate = second, socket.ConnectionState().PeerCertificates[0]
 	c.meet(member, c.certificate)
@@ -238,17 +229,20 @@ func fdOf(raw net.Conn) syscall.RawConn {
 	return fd
 }
 
-func (c *conn) dial(want *config.Member, pause time.Duration) {
+func (c *conn) dial(want *config.Member, pause time.Duration, r *ration, waits bool) {
 	select {
 	case <-time.After(pause):
 	case <-c.ctx.Done():
 	}
+	if waits {
+		r.await(c.ctx)
+	}
 	c.mesh.file.await(c.ctx, c.mesh.role, want.Role)
-	version := Version
+	version, began := Version, time.Now()
 	if c.second {
 		version = secondVersion
 	}
-	linked := !c.mesh.twin.aside.Load() && c.mesh.searchNodes(c.ctx, want, func(ctx context.Context, address string) bool {
+	linked := !c.mesh.twin.aside.Load() && c.mesh.searchNodes(context.WithValue(c.ctx, rationed{}, r), want, func(ctx context.Context, address string) bool {
 		socket, err := c.mesh.call(ctx, want, address, version, c.show)
 		if err != nil {
 			c.mesh.versions.answered(want, err)
@@ -260,12 +254,15 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 			c.mesh.reception.shook(want.Name)
 			c.followName(want, socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), socket.ConnectionState().PeerCertificates[0])
 		}
+		c.mesh.setProbes(socket, want)
 		c.serve(socket)
 		return true
 	})
 	if !linked {
 		c.close()
 		c.post(Event{ended: true})
+	} else if waits || time.Since(began) >= dialEvery {
+		r.earn()
 	}
 }
 
