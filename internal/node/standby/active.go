@@ -24,7 +24,7 @@ type active struct {
 	spell
 	core     node.Core
 	began    protocol.Instant
-	greeted  bool
+	greeter  greeter
 	replicas []string         // Those of the home ledger,
 	heard    protocol.Instant // and when one last spoke.
 	leave    Leave            // Nil unless it waits for an answer,
@@ -41,6 +41,7 @@ func (a *active) Step(now protocol.Instant, from string, input any) {
 	atHome := slices.Contains(a.replicas, from)
 	a.began = cmp.Or(a.began, now)
 	p.rest.step(input)
+	a.greeter.hear(p.config, from, input, &a.out)
 	switch m := input.(type) {
 	case node.Reload:
 		if a.reload(a.core, now, m); p.config.Duty.Second && !p.config.Partnered() {
@@ -115,22 +116,17 @@ func (a *active) answer(relieved bool) {
 	}
 }
 
-// greet has each wallet drop its link with our predecessor, which may look sound for as long as that is only paused.
-// Whoever else has such a link loses it as soon as we have something to say to them.
-// All are greeted at once, whatever the handshakes cost: nothing else ends such a link within a takeover's time.
-func (a *active) greet() {
-	c := a.post.config
-	for _, l := range c.Network.Ledgers {
-		if l.Wallet != "" && l.Wallet != c.Name {
-			a.out.Send(l.Wallet, &protocol.Echo{Answer: true})
-		}
-	}
-}
-
 func (a *active) Ready(now protocol.Instant) node.Effects {
-	if !a.greeted && !a.over && a.heard != 0 && a.post.relieves {
-		a.greeted = true
-		a.greet()
+	if a.over {
+		return node.Effects{}
 	}
-	return a.ready(a.core, now)
+	if p := a.post; !a.greeter.begun && a.heard != 0 && p.relieves {
+		a.greeter.begin(p.config, p.callers, &a.out)
+	}
+	next := a.greeter.sweep(now, &a.out)
+	effects := a.ready(a.core, now)
+	if next != 0 && (effects.Wake == 0 || next < effects.Wake) {
+		effects.Wake = next
+	}
+	return effects
 }

@@ -17,12 +17,13 @@ const DiskPatience = 50 * time.Millisecond
 
 // A Post is what a process carries from one spell to the next.
 type Post struct {
-	config   *config.Node // As of the latest reload, and for the present spell or the next.
-	highest  uint64       // Of the ranks that it has had, or its home ledger has told it of.
-	relieves bool         // Its next active spell may have a predecessor.
-	leaving  bool         // It has been told to stop.
-	legacy   any          // Of the last spell's core.
-	failure  error        // What ended its last active spell, if that was no successor, until a reload.
+	config   *config.Node    // As of the latest reload, and for the present spell or the next.
+	highest  uint64          // Of the ranks that it has had, or its home ledger has told it of.
+	relieves bool            // Its next active spell may have a predecessor.
+	callers  map[string]bool // That one's, or nil if they are not known.
+	leaving  bool            // It has been told to stop.
+	legacy   any             // Of the last spell's core.
+	failure  error           // What ended its last active spell, if that was no successor, until a reload.
 	rest     rest
 }
 
@@ -55,7 +56,7 @@ func (p *Post) Begin(bare, core node.Core, end func()) node.Core {
 		return &waiting{spell: s, core: core, bare: bare.(Understudy)}
 	}
 	p.failure, p.rest.ousted = nil, true
-	a := &active{spell: s, core: core}
+	a := &active{spell: s, core: core, greeter: greeter{callers: map[string]bool{}}}
 	a.findHome()
 	return a
 }

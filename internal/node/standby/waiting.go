@@ -24,6 +24,7 @@ type waiting struct {
 	bare    Understudy
 	offered *ledgerclient.Client // Where it last did so,
 	session uint64               // and in which of that client's sessions.
+	told    told
 	// recalled is the end of a new spell, which another goroutine has given it while it lingers.
 	recalled atomic.Pointer[func()]
 }
@@ -31,6 +32,7 @@ type waiting struct {
 // lingers reports whether its spell is over, and it has been given no other.
 func (w *waiting) lingers() bool {
 	if w.over && w.recalled.Load() != nil {
+		w.told = told{}
 		if w.end, w.over, w.offered = *w.recalled.Swap(nil), false, nil; w.heir != nil {
 			w.heir.Inherit(w.post.legacy)
 		}
@@ -56,6 +58,9 @@ func (w *waiting) Step(now protocol.Instant, from string, input any) {
 		return
 	}
 	p.rest.step(input)
+	if partner := p.config.Principal(); partner != nil && from == partner.Name {
+		w.told.hear(now, p.config.Network, input)
+	}
 	switch m := input.(type) {
 	case node.Reload:
 		p.failure = nil
@@ -64,7 +69,7 @@ func (w *waiting) Step(now protocol.Instant, from string, input any) {
 		}
 	case *protocol.TakeOver:
 		if home := w.home(); home != nil && from == home.Leader() && !p.leaving {
-			p.relieves = m.Relieves || p.highest != 0
+			p.relieves, p.callers = m.Relieves || p.highest != 0, w.told.at(now)
 			w.finish(p.config.Active(p.nextRank(m.Now)))
 		}
 	case Leave:
