@@ -118,7 +118,7 @@ func (s *session) startSome(n *local.Network, selectors []string) error {
 		names = append(names, selected...)
 	}
 	slices.Sort(names)
-	names = slices.Compact(names)
+	names = n.InOrder(slices.Compact(names))
 	s.reportCrashes(n)
 	if err := n.StartAll(names); err != nil {
 		return err

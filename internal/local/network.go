@@ -152,6 +152,15 @@ func (n *Network) Select(selector string) (names []string, err error) {
 	return names, nil
 }
 
+// InOrder sorts some nodes as Up starts them: each after those that it dials, and second nodes last, so that the first are active.
+func (n *Network) InOrder(names []string) []string {
+	fromEnd, nodes := map[string]int{}, n.Nodes()
+	for i, node := range nodes {
+		fromEnd[node.Name] = i - len(nodes)
+	}
+	return slices.SortedStableFunc(slices.Values(names), func(a, b string) int { return fromEnd[a] - fromEnd[b] })
+}
+
 // OnCrash has a function hear of each process that ends without Kill or Stop.
 func (n *Network) OnCrash(crashed func(name string, err error)) {
 	n.mu.Lock()
