@@ -245,8 +245,12 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.fillVacancy(m.Config)
 		return
 	}
-	if _, stalled := input.(node.Stalled); stalled {
-		r.umpire.Stalled(from)
+	if m, stalled := input.(node.Stalled); stalled {
+		if member := r.directory.Member(from); m.Lossy && member != nil {
+			r.umpire.Lossy(member)
+		} else {
+			r.umpire.Stalled(from)
+		}
 		return
 	}
 	r.clock = now

@@ -57,8 +57,14 @@ func knock(ctx context.Context, dialer *net.Dialer, address string, answers chan
 	case <-time.After(heirTime):
 	}
 	if err == nil {
-		c.Close()
+		abandon(c)
 	}
+}
+
+// abandon ends a connection that was never used with one packet, which is not repeated.
+func abandon(c net.Conn) {
+	_ = c.(*net.TCPConn).SetLinger(0) // Otherwise it ends in the usual way.
+	c.Close()
 }
 
 // elderFor takes the attempt that the last dial of an address has left, or makes one.
@@ -92,7 +98,7 @@ func (m *Mesh) bequeath(address string, e *elder, rationed bool) {
 }
 
 // connectSoon returns the first of its attempts to be answered, and since when that answer has been awaited.
-func (m *Mesh) connectSoon(ctx context.Context, dialer *net.Dialer, address string) (c net.Conn, since time.Time, err error) {
+func (m *Mesh) connectSoon(ctx context.Context, dialer *net.Dialer, address string, line *loss) (c net.Conn, since time.Time, err error) {
 	first, inherited := m.elderFor(dialer, address)
 	dial, stop := context.WithTimeout(ctx, dialTimeout)
 	defer stop()
@@ -109,7 +115,7 @@ func (m *Mesh) connectSoon(ctx context.Context, dialer *net.Dialer, address stri
 			try(nextBeat().Add(-beat))
 		}
 	}
-	if inherited {
+	if inherited && !line.lossy(time.Now()) {
 		due = nextBeat()
 		go try(due.Add(-beat))
 	}
@@ -117,12 +123,15 @@ func (m *Mesh) connectSoon(ctx context.Context, dialer *net.Dialer, address stri
 	defer next.Stop()
 	for {
 		var a answer
+		var repeated bool
 		select {
 		case a = <-first.answer:
+			repeated = a.err == nil && repeatsOf(a.Conn) > 0
 		case a = <-others:
+			repeated = true
 		case <-next.C:
 			next.Reset(time.Until(nextBeat()))
-			if !otherPickedUp(ctx) && !queued.Swap(true) {
+			if !otherPickedUp(ctx) && !line.lossy(time.Now()) && !queued.Swap(true) {
 				go tryInTurn()
 			}
 			continue
@@ -134,6 +143,7 @@ func (m *Mesh) connectSoon(ctx context.Context, dialer *net.Dialer, address stri
 		}
 		if first.end(); a.err == nil {
 			notePickedUp(ctx)
+			line.note(time.Now(), repeated)
 		}
 		return a.Conn, first.began, a.err
 	}

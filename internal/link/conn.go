@@ -44,6 +44,9 @@ type conn struct {
 	ctx      context.Context
 	close    context.CancelFunc
 
+	loss        *loss
+	toldStalled time.Time // For the watchdog.
+	fellow      bool      // Both ends are replicas of one ledger.
 	tellsStalls bool
 	ports       uint64 // As in a Departure.
 
@@ -81,12 +84,13 @@ type conn struct {
 	watched     bool // The mesh's watchdog has it.
 	silence     silence
 	backlog     backlog
+	output      output // As of the last delivery.
 }
 
 func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 	c := &conn{
 		mesh: m, peer: peer.Name, key: peer.Identity(), events: m.events, window: window, inbound: inbound,
-		owing: true,
+		owing: true, loss: m.lossOf(peer.Name),
 	}
 	if IsUrgent(m.role, peer.Role) {
 		c.events, c.window = m.urgent, urgentWindow
@@ -94,6 +98,7 @@ func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 	// A ledger's log and streams carry everybody's payments. A replica or a wallet has those of only its own.
 	c.paced = peer.Role != config.Replica || m.role == config.Notary || m.ledger != "" && m.ledger != peer.Ledger
 	c.mayQueue = m.role == config.Connector && peer.Role == config.Replica || m.role == config.Replica && peer.Role == config.Connector
+	c.fellow = m.role == config.Replica && peer.Role == config.Replica && m.ledger == peer.Ledger
 	c.tellsStalls = m.Stalls && (m.role == config.Replica) != (peer.Role == config.Replica)
 	c.ctx, c.close = context.WithCancel(m.linkContext())
 	return c
@@ -166,6 +171,7 @@ func (c *conn) serve(secured *tls.Conn) {
 		m.Socket(c.machine, fd)
 	}
 	c.mu.Lock()
+	_ = fd.Control(func(fd uintptr) { _, c.output = deliveryOf(fd) })
 	c.socket, c.carrier, c.fd, c.pumping.number = socket, k, fd, k.fd
 	c.mu.Unlock()
 	// Closing TLS politely could block on a peer that does not read.

@@ -50,7 +50,10 @@ const (
 type Down struct{}
 
 // Stalled says that the peer's machine has not acknowledged something in the usual time, so that the link may be cut. A peer that is only slow causes none.
-type Stalled struct{}
+type Stalled struct {
+	// Lossy says that its line has lately been dropping packets and yet delivering them, so that it is more likely to be full than cut. That is told even between stalls.
+	Lossy bool
+}
 
 // TellsStalls reports whether this system lets a mesh see that.
 const TellsStalls = canPoll
@@ -85,9 +88,11 @@ type Mesh struct {
 	urgent          chan Event
 	events          chan Event
 	peers           map[string]*peer
-	sending         sync.Map     // Each peer's first connection, by its firm's identity.
-	arriving        sync.Map     // Each arrival that the owner has yet to hear of.
-	elders          sync.Map     // By address, the attempt that a dial has left to the next.
+	sending         sync.Map // Each peer's first connection, by its firm's identity.
+	arriving        sync.Map // Each arrival that the owner has yet to hear of.
+	elders          sync.Map // By address, the attempt that a dial has left to the next.
+	losses          sync.Map // By peer.
+	line            line
 	heirlooms       atomic.Int32 // How many of those a ration covers.
 	lately, longAgo ration       // For peers that went then.
 	watchdog        watchdog
@@ -114,6 +119,7 @@ type peer struct {
 	cause   wire.Value   // and for whose sake.
 	backoff time.Duration
 	absence absence
+	flushed time.Time
 	dialled time.Time // When the last dial began, after its pause.
 
 	second *conn  // See ahead.go.
@@ -128,6 +134,7 @@ type Event struct {
 	accepted *config.Member
 	ended    bool
 	stalled  bool
+	lossy    bool
 	messages []message
 	weight   int
 	read     protocol.Instant
@@ -283,7 +290,7 @@ func (m *Mesh) handleChange(p *peer, e Event, deliver func(from string, message 
 	switch {
 	case e.stalled:
 		if slices.Contains(p.conns, e.conn) {
-			deliver(p.name, Stalled{})
+			deliver(p.name, Stalled{Lossy: e.lossy})
 		}
 	case e.accepted != nil && !same(e.accepted, m.directory.Load().Member(p.name)):
 		e.conn.close() // The directory changed during its handshake.
@@ -406,7 +413,7 @@ func (m *Mesh) Flush() (next time.Time) {
 	now := time.Now()
 	var queued []*conn
 	m.unsent = slices.DeleteFunc(m.unsent, func(p *peer) bool {
-		if p.waiting() && p.due.After(now) {
+		if m.hold(p, now); p.waiting() && p.due.After(now) {
 			if next.IsZero() || p.due.Before(next) {
 				next = p.due
 			}
@@ -416,7 +423,7 @@ func (m *Mesh) Flush() (next time.Time) {
 		if p.waiting() && m.connect(p) && p.conns[0].offer(p.batch, p.later, m.help == HelpBothWays) {
 			queued = append(queued, p.conns[0])
 		}
-		p.batch, p.later, p.cause = nil, nil, nil
+		p.batch, p.later, p.cause, p.flushed = nil, nil, nil, now
 		return true
 	})
 	for some := range slices.Chunk(queued, len(queued)/writers+1) {

@@ -10,9 +10,9 @@ import (
 )
 
 // A wallet has hundreds of peers. If every dial kept trying at its own pace, the attempts of all wallets would fill the line of a machine
-// that had lost a few packets, and keep it full. So between wallets and connectors, the attempts that follow a failure share a ration,
+// that had lost a few packets, and keep it full. So the attempts to reach wallets and connectors that follow a failure share a ration,
 // and each one that is answered earns more. After a cut all the links are then back within a few round trips of the first.
-// Links with replicas and notaries are few, and carry the claims and the votes, so they have no ration. See journal/rationed-dials.md.
+// Dials to replicas and notaries are few, and carry the claims and the votes, so they have no ration. See journal/full-lines.md.
 const (
 	rationPerBeat = 4
 	rationEarned  = 8
@@ -89,7 +89,7 @@ type absence struct {
 
 // rationFor counts a dial, and returns its ration and whether even its first attempt needs a turn.
 func (m *Mesh) rationFor(p *peer, member *config.Member) (r *ration, waits bool) {
-	if !trades(m.role) || !trades(member.Role) {
+	if !trades(member.Role) {
 		return nil, false
 	}
 	if p.absence.dials++; p.absence.dials == 1 {

@@ -69,12 +69,16 @@ func (w *watchdog) checkIfDue(now time.Time) {
 	w.conns, w.early, w.late = w.spare, time.Time{}, time.Time{}
 	w.mu.Unlock()
 	for _, c := range conns {
-		switch c.checkDelivery(now) {
+		state, lossy := c.checkDelivery(now), c.loss.lossy(now)
+		switch state {
 		case underWay:
 			w.add(now, 2*checkEvery, c)
 		case repeated:
 			w.add(now, checkEvery, c)
-			c.tellStalled()
+		}
+		if state == repeated || lossy && now.Sub(c.toldStalled) >= tellLossyEvery {
+			c.toldStalled = now
+			c.tellStalled(lossy)
 		}
 	}
 	clear(conns)
@@ -82,12 +86,12 @@ func (w *watchdog) checkIfDue(now time.Time) {
 }
 
 // tellStalled never blocks. If there is no room for the news, the next check brings it.
-func (c *conn) tellStalled() {
+func (c *conn) tellStalled(lossy bool) {
 	if !c.tellsStalls {
 		return
 	}
 	select {
-	case c.events <- Event{conn: c, stalled: true}:
+	case c.events <- Event{conn: c, stalled: true, lossy: lossy}:
 		c.mesh.Wake()
 	default:
 	}
@@ -97,11 +101,12 @@ func (c *conn) tellStalled() {
 func (c *conn) checkDelivery(now time.Time) delivery {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	state, acked := c.delivery()
+	state, t := c.delivery()
+	c.noteOutput(now, t)
 	switch taken, offered := c.carrier.progress(); {
 	case c.backlog.stuck(now, taken, offered):
 		state = silent
-	case state == silent && c.mayQueue && c.ctx.Err() == nil && c.doubt(acked):
+	case state == silent && c.ctx.Err() == nil && (c.mayQueue || c.loss.lossy(now)) && c.doubt(t.acked):
 		state = repeated
 	case state == acknowledged && (c.writing || taken < offered):
 		state = underWay
@@ -126,18 +131,19 @@ func (b *backlog) stuck(now time.Time, taken, offered uint64) bool {
 	return now.Sub(b.since) > writeTimeout
 }
 
-// delivery also returns how many bytes the peer has acknowledged in all.
-func (c *conn) delivery() (state delivery, acked uint64) {
+func (c *conn) delivery() (state delivery, t output) {
 	state = silent // If the socket is closed.
-	_ = c.fd.Control(func(fd uintptr) { state, acked = deliveryOf(fd) })
-	return state, acked
+	_ = c.fd.Control(func(fd uintptr) { state, t = deliveryOf(fd) })
+	return state, t
 }
 
 // A queue that has just formed is as silent as a cut. To end a link then only lengthens the queue, and a claim may be waiting.
-// So between a connector and a replica, a silent connection ends once a knock that was sent later has been answered first.
+// So between a connector and a replica, or on a lossy line, a silent connection ends once a knock that was sent later has been answered first.
 const (
 	knockEvery = 400 * time.Millisecond
-	// longestQueue is half of the usual gap. A longer silence ends the connection in any case.
+	// On a lossy line a knock would win by chance, so it waits for TCP to have tried twice more.
+	lossyKnock = 2 * time.Second
+	// longestQueue is half of the usual gap. A longer silence ends the connection, unless its line is lossy.
 	longestQueue = 4 * time.Second
 )
 
@@ -159,11 +165,12 @@ func (c *conn) doubt(acked uint64) bool {
 			address = member.Standby
 		}
 	}
-	if address != "" && now.Sub(s.knocked) >= knockEvery {
+	lossy := c.loss.lossy(now)
+	if address != "" && now.Sub(s.knocked) >= knockEvery && (!lossy || now.Sub(s.since) >= lossyKnock) {
 		s.knocked = now
 		go c.knockBeside(address, acked)
 	}
-	return now.Sub(s.since) < longestQueue
+	return now.Sub(s.since) < longestQueue || lossy
 }
 
 func (c *conn) knockBeside(address string, acked uint64) {
@@ -171,9 +178,9 @@ func (c *conn) knockBeside(address string, acked uint64) {
 	defer cancel()
 	answer, err := c.mesh.dialer(c.machine).DialContext(ctx, "tcp", address)
 	if err == nil {
-		answer.Close()
+		abandon(answer)
 	}
-	if _, since := c.delivery(); since == acked && (err == nil || errors.Is(err, syscall.ECONNREFUSED)) {
+	if _, since := c.delivery(); since.acked == acked && (err == nil || errors.Is(err, syscall.ECONNREFUSED)) {
 		c.close()
 	}
 }

@@ -10,20 +10,21 @@ import (
 
 // deliveryOf calls a socket silent once two retransmissions in a row, or three probes
 // of a full window, have gone unanswered. So the time that it takes grows with the round trip.
-func deliveryOf(fd uintptr) (state delivery, acked uint64) {
+func deliveryOf(fd uintptr) (state delivery, t output) {
 	const slackMS = 50
 	info, errno := infoOf(fd)
+	t = output{info.Bytes_acked, info.Data_segs_out, info.Total_retrans}
 	switch {
 	case errno != 0:
-		return acknowledged, 0
+		return acknowledged, t
 	case info.Unacked == 0 && info.Notsent_bytes == 0:
-		return acknowledged, info.Bytes_acked
+		return acknowledged, t
 	case info.Retransmits >= 2 && min(info.Last_data_sent, info.Last_ack_recv) > 2*info.Rtt/1000+slackMS, info.Probes >= 3:
-		return silent, info.Bytes_acked
+		return silent, t
 	case info.Retransmits > 0 || info.Probes > 0:
-		return repeated, info.Bytes_acked
+		return repeated, t
 	}
-	return underWay, info.Bytes_acked
+	return underWay, t
 }
 
 func infoOf(fd uintptr) (info unix.TCPInfo, errno unix.Errno) {

@@ -3,4 +3,4 @@
 package link
 
 // deliveryOf cannot tell here, so a link recovers from a partition only when TCP next retransmits.
-func deliveryOf(uintptr) (state delivery, acked uint64) { return acknowledged, 0 }
+func deliveryOf(uintptr) (state delivery, t output) { return acknowledged, t }

@@ -217,6 +217,7 @@ func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave 
 		return
 	}
 	m.setProbes(socket, member)
+	m.noteHandshake(member.Name, raw, 0)
 	c := m.newConn(member, true)
 	c.second, c.certificate = second, socket.ConnectionState().PeerCertificates[0]
 	c.meet(member, c.certificate)
@@ -270,7 +271,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration, r *ration, waits b
 // Otherwise the member that we dialled could pass the bytes on to another, which would end our real link with it for this one.
 // Once the answerer has proved that it holds the member's key, goOn is given its certificate, and says whether to go on.
 func (m *Mesh) call(ctx context.Context, want *config.Member, address, version string, goOn func(*x509.Certificate) bool) (*tls.Conn, error) {
-	raw, began, err := m.connectSoon(ctx, m.dialer(machineAt(ctx, want)), address)
+	raw, began, err := m.connectSoon(ctx, m.dialer(machineAt(ctx, want)), address, m.lossOf(want.Name))
 	if err != nil {
 		return nil, err
 	}
@@ -306,7 +307,9 @@ func (m *Mesh) call(ctx context.Context, want *config.Member, address, version s
 		return &own.Certificates[0], nil
 	}
 	socket := tls.Client(&carrier{Conn: raw}, settings)
+	before := repeatsOf(raw)
 	err = socket.HandshakeContext(ctx)
+	m.noteHandshake(want.Name, raw, before)
 	if err == nil && !shown && !goOn(answerer) { // It has proved its key, and need not ask for ours.
 		err = context.Canceled
 	}

@@ -83,7 +83,7 @@ func (d *Detours) Step(now protocol.Instant, from string, input any) {
 			d.core.Step(now, from, input)
 		}
 		if p != nil {
-			p.stalled()
+			p.stalled(m.Lossy)
 		}
 		return
 	case *link.Proxied:

@@ -15,7 +15,7 @@ import (
 //
 // In a large network few wallets have a link with any one connector, and a lost machine would set off a handshake between every wallet
 // and each of its connectors. So the active node names its callers to its partner, which greets those at once. It may not have
-// been told of the last, so it greets the rest too, but slowly, and has them hang up. See journal/rationed-dials.md.
+// been told of the last, so it greets the rest too, but slowly, and has them hang up. See journal/full-lines.md.
 const (
 	sweepEvery = 200 * time.Millisecond
 	sweepWidth = 4

@@ -29,6 +29,8 @@ const (
 	longestLag = 4 * node.MaxLag
 	// vigilTime is how long a new leader goes on judging for nodes that have yet to stand by with it.
 	vigilTime = time.Second
+	// longestVigil is several elections. Without a leader for longer, every replica would be sounding every node, on lines that may be full.
+	longestVigil = 3 * time.Second
 )
 
 // An Umpire counts time in ticks, so that a leader which was paused blames nobody.
@@ -41,6 +43,8 @@ type Umpire struct {
 	byName map[string]*post
 	posts  []*post
 	leads  bool
+	ticks  int
+	missed time.Duration // For how long the leader has been.
 	vigil  time.Duration // What is left of vigilTime.
 	slow   time.Duration // A round trip that does harm.
 	lag    time.Duration // As of the last tick.
@@ -63,7 +67,8 @@ type post struct {
 	awaited   string        // That node, until an active one is heard. If it cannot take over it stands by again, and its partner comes first.
 
 	ailment
-	rest time.Duration // What is left of restTime.
+	losses losses
+	rest   time.Duration // What is left of restTime.
 }
 
 // New returns an umpire whose Tick is called at some period.
@@ -73,7 +78,9 @@ func New(out *node.Outbox, tick time.Duration) *Umpire {
 
 // Begin is for each new term, and the start or end of our leading in it.
 func (u *Umpire) Begin(leads bool) {
-	u.leads = leads
+	if u.leads = leads; leads {
+		u.missed = 0
+	}
 	for _, p := range u.posts {
 		p.waiting = nil
 	}
@@ -81,7 +88,9 @@ func (u *Umpire) Begin(leads bool) {
 
 // Follow is for each tick in which the replica does not lead.
 func (u *Umpire) Follow(missesLeader bool) {
-	if u.vigil = 0; missesLeader {
+	if u.vigil, u.missed = 0, u.missed+u.tick; !missesLeader {
+		u.missed = 0
+	} else if u.missed <= longestVigil {
 		u.vigil = vigilTime
 	}
 }
@@ -174,7 +183,7 @@ func (u *Umpire) hearActive(now protocol.Instant, p *post, input any) {
 		// A link may end for many reasons. If it cannot be made again, nothing listens at either address.
 		if p.downs++; len(p.waiting) > 0 && p.downs == 1 {
 			u.out.Send(p.member, &protocol.Echo{})
-		} else if len(p.waiting) > 0 && p.starting+u.lag <= 0 {
+		} else if len(p.waiting) > 0 && p.starting+u.lag <= 0 && p.losses.active == 0 {
 			u.choose(now, p, p.next())
 		}
 	case *protocol.HandOver:
@@ -198,11 +207,14 @@ func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Dur
 	if lag >= node.MaxLag {
 		lag = longestLag
 	}
-	u.lag = lag
+	u.lag, u.ticks = lag, u.ticks+1
 	u.slow = usual*3/4 + lag/16 + max(lag-node.MaxLag/2, 0) // A machine that is merely full excuses little.
 	for _, p := range u.posts {
 		patience := usual
+		p.losses.tick(u.tick)
 		switch p.condemned = false; {
+		case p.losses.active > 0:
+			patience += max(lag, lossTime)
 		case p.stalled && !starved && u.vigil > 0: // It has gone with the last leader.
 		case p.stalled && !starved, p.downs > 0: // It may yet come by another link, or by a detour.
 			patience += min(lag, relinkTime)
@@ -242,7 +254,10 @@ func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Dur
 }
 
 func (u *Umpire) sound(now protocol.Instant, p *post) {
-	if u.out.Send(p.member, echo(now)); u.suspects(p) || p.harm > 0 {
+	if !u.spares(p.losses.active) {
+		u.out.Send(p.member, echo(now))
+	}
+	if (u.suspects(p) || p.harm > 0) && !u.spares(max(p.losses.active, p.losses.waiting)) {
 		for _, name := range u.candidates(p) {
 			u.out.Send(name, echo(now))
 		}
@@ -254,5 +269,5 @@ func (u *Umpire) choose(now protocol.Instant, p *post, node string) {
 		"silence", p.silence, "deafness", p.deafness, "failed_links", p.downs, "stalled", p.stalled, "ailing", p.harm >= mostHarm, "lag", u.lag.Round(u.tick))
 	u.out.Send(node, &protocol.TakeOver{Now: now, Relieves: p.served})
 	p.strike(node)
-	*p = post{member: p.member, served: true, linked: p.linked, waiting: p.waiting, starting: startTime, awaited: node, rest: p.rest}
+	*p = post{member: p.member, served: true, linked: p.linked, waiting: p.waiting, starting: startTime, awaited: node, rest: p.rest, losses: losses{p.losses.waiting, p.losses.active}}
 }
