@@ -14,6 +14,7 @@ import (
 const (
 	// announceEvery is long enough that a node which has business with other firms has met one by then.
 	announceEvery = 2 * time.Second
+	busyTurns     = 15
 	// lonelyAfter is when a node that has met no other firm first says so.
 	lonelyAfter = 10 * time.Second
 )
@@ -21,8 +22,9 @@ const (
 // announce has a node call on other firms until one has answered, since a new notary would otherwise dial nobody. It logs what the node waits for.
 // A replica's firm is announced by its wallet.
 func (s *server) announce() {
-	for said := (time.Time{}); node.Sleep(s.ctx, announceEvery); {
-		if s.lonely() {
+	var said time.Time
+	for turns := 1; node.Sleep(s.ctx, announceEvery); turns++ {
+		if s.lonely() && announces(s.config.Load(), turns) {
 			_ = s.shell.Load().Post(s.ctx, node.Announce{}) // There is another turn.
 		}
 		if a := s.admission(); a.Waiting != "" && time.Since(said) >= remindEvery {
@@ -30,6 +32,12 @@ func (s *server) announce() {
 			said = time.Now()
 		}
 	}
+}
+
+// announces reports whether a lonely node calls on strangers in some turn. A wallet, or a connector with pairs, is dialling other firms
+// already. If none has answered, the likeliest cause is that the network is starting or its lines are full, and more calls would make that worse.
+func announces(c *config.Node, turns int) bool {
+	return c.Wallet == nil && (c.Connector == nil || len(c.Connector.Pairs) == 0) || turns%busyTurns == 0
 }
 
 func (s *server) lonely() bool {

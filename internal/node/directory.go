@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"slices"
 	"time"
@@ -93,6 +94,9 @@ func (u *Updates) Step(now protocol.Instant, from string, input any) {
 	case Introduction:
 		u.gossip.Take(now, "", m.News)
 	case Announce:
+		if self := u.config.Self(); u.lastAsked == 0 && self != nil { // Or all the nodes of a network that starts would call the same few.
+			u.lastAsked = int(binary.BigEndian.Uint16(self.Key[:]))
+		}
 		u.askSome(now)
 	case directoryBuilt:
 		u.building = false
