@@ -113,7 +113,7 @@ func (a *auditor) audit() (*Result, error) {
 // readPart reads the ledgers and wallets of one driver. Seals are most of what an audit would hold, and no other part refers to these.
 func (a *auditor) readPart(p part) error {
 	a.folder = p.Folder
-	defer func() { a.seals = nil }()
+	defer func() { a.seals, a.proven = nil, nil }()
 	if err := a.readProofs(); err != nil {
 		return err
 	}

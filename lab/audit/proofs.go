@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/relay/lab/history"
 	"example.com/relay/protocol"
@@ -13,7 +14,8 @@ import (
 type proofs struct {
 	committees map[protocol.CommitteeID]*protocol.Committee
 	seals      []protocol.Seal
-	genuine    sync.Map // Whether each signature is, by its protocol.Check.
+	proven     []atomic.Pointer[sealed] // What each of those was last found to seal. Dozens of escrows share one.
+	genuine    sync.Map                 // Whether each signature is, by its protocol.Check.
 	shards     [256]struct {
 		sync.Mutex
 		conditions map[protocol.PaymentID]*condition
@@ -43,16 +45,27 @@ func (a *auditor) readProofs() error {
 		a.committees[c.Committee.ID()] = &c.Committee
 	}
 	a.seals, err = history.Read[protocol.Seal](a.folder, history.SealsFile)
+	a.proven = make([]atomic.Pointer[sealed], len(a.seals))
 	return err
 }
 
 // proves reports whether a seal and a path are a committee's certificate of a verdict.
 func (p *proofs) proves(seal *protocol.Seal, path []protocol.Hash, v protocol.Verdict, deadline protocol.Instant, c *protocol.Committee) bool {
 	root, ok := v.Root(deadline, path)
-	if !ok || c == nil {
+	return ok && p.isOn(seal, sealed{root, c})
+}
+
+// sealed is a root of verdicts, and whose they are.
+type sealed struct {
+	root protocol.Hash
+	by   *protocol.Committee
+}
+
+func (p *proofs) isOn(seal *protocol.Seal, s sealed) bool {
+	if s.by == nil {
 		return false
 	}
-	checks, ok := seal.Checks(root, c)
+	checks, ok := seal.Checks(s.root, s.by)
 	return ok && !slices.Contains(p.verify(checks), false)
 }
 
@@ -75,7 +88,15 @@ func (p *proofs) certified(e *history.Escrow) bool {
 		return false
 	}
 	verdict := protocol.Verdict{Payment: e.Payment, Execute: e.State == protocol.Executed}
-	return p.proves(&p.seals[e.Seal-1], e.Path, verdict, e.Terms.Deadline, p.committees[e.Terms.Committee])
+	root, ok := verdict.Root(e.Terms.Deadline, e.Path)
+	claim, proven := sealed{root, p.committees[e.Terms.Committee]}, &p.proven[e.Seal-1]
+	if last := proven.Load(); !ok || last != nil && *last == claim {
+		return ok
+	}
+	if ok = p.isOn(&p.seals[e.Seal-1], claim); ok {
+		proven.Store(new(claim))
+	}
+	return ok
 }
 
 // note records that an escrow or a receipt has these terms, and perhaps a signature.

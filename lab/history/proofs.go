@@ -13,14 +13,14 @@ import (
 // is written once. It is safe for concurrent use.
 type Proofs struct {
 	mu         sync.Mutex
-	lines      map[protocol.Hash]int
+	lines      map[sealMark][]int
 	seals      []protocol.Seal
 	committees map[protocol.CommitteeID]protocol.Committee
 }
 
 // NewProofs returns an empty collection.
 func NewProofs() *Proofs {
-	return &Proofs{lines: map[protocol.Hash]int{}, committees: map[protocol.CommitteeID]protocol.Committee{}}
+	return &Proofs{lines: map[sealMark][]int{}, committees: map[protocol.CommitteeID]protocol.Committee{}}
 }
 
 // Escrow turns a ledger's record into a line, and keeps its seal.
@@ -32,15 +32,34 @@ func (p *Proofs) Escrow(e *protocol.Escrow) *Escrow {
 	if e.Certificate == nil {
 		return line
 	}
-	name := e.Certificate.Seal.Digest()
+	seal := &e.Certificate.Seal
+	mark := markOf(seal)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.lines[name] == 0 {
-		p.seals = append(p.seals, e.Certificate.Seal)
-		p.lines[name] = len(p.seals)
+	alike := p.lines[mark]
+	i := slices.IndexFunc(alike, func(n int) bool { return p.seals[n-1].Equal(seal) })
+	if i < 0 {
+		p.seals = append(p.seals, *seal)
+		i, alike = len(alike), append(alike, len(p.seals))
+		p.lines[mark] = alike
 	}
-	line.Seal, line.Path = p.lines[name], e.Certificate.Path
+	line.Seal, line.Path = alike[i], e.Certificate.Path
 	return line
+}
+
+// A sealMark is shared by few seals. To compare those costs far less than a digest of each escrow's.
+type sealMark struct {
+	signature protocol.Signature
+	sibling   protocol.Hash
+}
+
+func markOf(s *protocol.Seal) (m sealMark) {
+	if len(s.Votes) > 0 {
+		if m.signature = s.Votes[0].Signature; len(s.Votes[0].Path) > 0 {
+			m.sibling = s.Votes[0].Path[0]
+		}
+	}
+	return m
 }
 
 // Committee keeps a committee.
