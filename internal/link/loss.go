@@ -62,6 +62,10 @@ func (l *loss) reaches(now time.Time, weight int) bool {
 
 func (l *loss) lossy(now time.Time) bool { return l.reaches(now, lossyFrom) || l.own.full(now) }
 
+func (l *loss) choked(now time.Time) bool {
+	return l.reaches(now, chokedFrom) || l.reaches(now, repeatWeight) && l.own.full(now)
+}
+
 // A line is a replica's own. Its links together show a loss that is too slight for any one to, and yet would cost it many takeovers.
 // Callers could feign that, so a link with another of its ledger's replicas must show it too.
 type line struct {
@@ -76,7 +80,7 @@ const (
 	// It is full if more than one delivery in lineWeight needs repeats, for longer than links take to get over a brief cut.
 	lineWeight = 16
 	fullFrom   = 8 * lineWeight
-	fullAfter  = time.Second
+	fullAfter  = 600 * time.Millisecond
 	fullFor    = 3 * time.Second
 )
 
@@ -143,7 +147,7 @@ func (m *Mesh) hold(p *peer, now time.Time) {
 	if now.Sub(p.flushed) >= chokedGap || len(p.conns) == 0 || p.role == m.role && !trades(m.role) || len(p.batch)+len(p.later)*usualSize >= FullBatch {
 		return
 	}
-	if due := p.flushed.Add(chokedGap); due.After(p.due) && p.conns[0].loss.reaches(now, chokedFrom) {
+	if due := p.flushed.Add(chokedGap); due.After(p.due) && p.conns[0].loss.choked(now) {
 		p.due = due
 	}
 }
