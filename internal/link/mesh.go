@@ -50,7 +50,10 @@ const (
 type Down struct{}
 
 // Stalled says that the peer's machine has not acknowledged something in the usual time, so that the link may be cut. A peer that is only slow causes none.
-type Stalled struct{}
+type Stalled struct {
+	// Lossy says that its line has lately been dropping packets and yet delivering them, so that it is more likely to be full than cut. That is told even between stalls.
+	Lossy bool
+}
 
 // TellsStalls reports whether this system lets a mesh see that.
 const TellsStalls = canPoll
@@ -73,23 +76,27 @@ type Mesh struct {
 	// Introduce, if set before Listen or Send, is given a later entry or a newcomer's papers that have come in a handshake. It returns once the directory has that.
 	Introduce func(context.Context, *protocol.Directory)
 
-	ctx       context.Context
-	lookUp    func(ctx context.Context, network, host string) ([]netip.Addr, error)
-	own       atomic.Pointer[credentials]
-	role      config.Role // Of its own member,
-	ledger    string      // and that member's, if it is a replica or a wallet.
-	directory atomic.Pointer[config.Directory]
-	unlisten  func() // Nil unless it listens.
-	rateMu    sync.Mutex
-	rate      flow.Limit // Of what each peer sends.
-	urgent    chan Event
-	events    chan Event
-	peers     map[string]*peer
-	sending   sync.Map // Each peer's first connection, by its firm's identity.
-	arriving  sync.Map // Each arrival that the owner has yet to hear of.
-	elders    sync.Map // By address, the attempt that a dial has left to the next.
-	watchdog  watchdog
-	file      file
+	ctx             context.Context
+	lookUp          func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	own             atomic.Pointer[credentials]
+	role            config.Role // Of its own member,
+	ledger          string      // and that member's, if it is a replica or a wallet.
+	directory       atomic.Pointer[config.Directory]
+	unlisten        func() // Nil unless it listens.
+	rateMu          sync.Mutex
+	rate            flow.Limit // Of what each peer sends.
+	urgent          chan Event
+	events          chan Event
+	peers           map[string]*peer
+	sending         sync.Map // Each peer's first connection, by its firm's identity.
+	arriving        sync.Map // Each arrival that the owner has yet to hear of.
+	elders          sync.Map // By address, the attempt that a dial has left to the next.
+	losses          sync.Map // By peer.
+	line            line
+	heirlooms       atomic.Int32 // How many of those a ration covers.
+	lately, longAgo ration       // For peers that went then.
+	watchdog        watchdog
+	file            file
 	driver
 	versions   versions
 	reception  reception
@@ -111,6 +118,8 @@ type peer struct {
 	due     time.Time    // When the batch must leave,
 	cause   wire.Value   // and for whose sake.
 	backoff time.Duration
+	absence absence
+	flushed time.Time
 	dialled time.Time // When the last dial began, after its pause.
 
 	second *conn  // See ahead.go.
@@ -125,6 +134,7 @@ type Event struct {
 	accepted *config.Member
 	ended    bool
 	stalled  bool
+	lossy    bool
 	messages []message
 	weight   int
 	read     protocol.Instant
@@ -280,7 +290,7 @@ func (m *Mesh) handleChange(p *peer, e Event, deliver func(from string, message 
 	switch {
 	case e.stalled:
 		if slices.Contains(p.conns, e.conn) {
-			deliver(p.name, Stalled{})
+			deliver(p.name, Stalled{Lossy: e.lossy})
 		}
 	case e.accepted != nil && !same(e.accepted, m.directory.Load().Member(p.name)):
 		e.conn.close() // The directory changed during its handshake.
@@ -306,7 +316,7 @@ func (m *Mesh) handleChange(p *peer, e Event, deliver func(from string, message 
 
 // handle skips a message that a later release has added, so that such a one can be rolled out.
 func (m *Mesh) handle(c *conn, message wire.Value, deliver func(from string, message any)) {
-	c.link.backoff = 0
+	c.link.backoff, c.link.absence = 0, absence{}
 	if unknown, ok := message.(*wire.Unrecognized); ok {
 		c.skipping.Do(func() {
 			slog.Warn("skipping a message that this release does not know", "peer", c.peer, "number", unknown.Number)
@@ -403,7 +413,7 @@ func (m *Mesh) Flush() (next time.Time) {
 	now := time.Now()
 	var queued []*conn
 	m.unsent = slices.DeleteFunc(m.unsent, func(p *peer) bool {
-		if p.waiting() && p.due.After(now) {
+		if m.hold(p, now); p.waiting() && p.due.After(now) {
 			if next.IsZero() || p.due.Before(next) {
 				next = p.due
 			}
@@ -413,7 +423,7 @@ func (m *Mesh) Flush() (next time.Time) {
 		if p.waiting() && m.connect(p) && p.conns[0].offer(p.batch, p.later, m.help == HelpBothWays) {
 			queued = append(queued, p.conns[0])
 		}
-		p.batch, p.later, p.cause = nil, nil, nil
+		p.batch, p.later, p.cause, p.flushed = nil, nil, nil, now
 		return true
 	})
 	for some := range slices.Chunk(queued, len(queued)/writers+1) {
@@ -444,7 +454,8 @@ func (m *Mesh) connect(p *peer) bool {
 		pause = min(pause, rand.N(minBackoff))
 	}
 	p.dialled = time.Now().Add(pause)
-	go c.dial(member, pause)
+	ration, waits := m.rationFor(p, member)
+	go c.dial(member, pause, ration, waits)
 	return true
 }
 
