@@ -35,6 +35,7 @@ type question struct {
 	deadline time.Time        // The payment's, if it has one. It is asked once even after that, so that the core is not blamed.
 	giveUp   time.Time
 	pause    time.Duration // The last, if the core has called it pending.
+	unlisted bool          // It has met another ticket, which the core then did not list.
 	answer   func(banking.Answer)
 }
 
@@ -55,10 +56,10 @@ func (qs *questions) push(q *question) {
 	qs.news.Ring()
 }
 
-func (qs *questions) take() (some []*question) {
+func (qs *questions) take(most int) (some []*question) {
 	qs.Lock()
 	defer qs.Unlock()
-	for len(some) < banking.MaxCalls && qs.queue.Len() > 0 {
+	for len(some) < most && qs.queue.Len() > 0 {
 		q, _ := qs.queue.Pop()
 		some = append(some, q)
 	}
@@ -140,7 +141,7 @@ var unanswered = banking.Answer{Refusal: string(protocol.Unavailable)}
 // verdict lets a payment go on only while its money is reserved. An ID that has ended is a repeat's, whose slot then gives the true answer.
 func verdict(a banking.Answer) protocol.Refusal {
 	switch a.Refusal {
-	case banking.UnknownAccount, banking.InsufficientFunds, banking.Frozen, banking.KeyReused, unanswered.Refusal:
+	case banking.UnknownAccount, banking.InsufficientFunds, banking.Frozen, banking.KeyReused, unanswered.Refusal, originatorChanged.Refusal:
 		return protocol.Refusal(a.Refusal)
 	case "":
 		switch a.State {
@@ -181,7 +182,7 @@ func (d *Desk) ask(ctx context.Context) {
 		}
 		var asked, dropped []*question
 		var calls []banking.Call
-		for _, q := range d.questions.take() {
+		for _, q := range d.questions.take(banking.MaxCalls) {
 			if q.call.Do == "" {
 				q.call = d.vet(q.approval)
 			}
@@ -215,17 +216,25 @@ func (d *Desk) askAgain(q *question) {
 	d.questions.push(q)
 }
 
-// postpone has whatever is pending asked again, after pauses that grow, and returns the rest.
+// postpone has whatever is pending asked again, and any order that meets another ticket compared with that. It returns the rest.
 func (d *Desk) postpone(asked []*question, answers []banking.Answer) (rest []*question, theirs []banking.Answer) {
 	for i, q := range asked {
-		if answers[i].State != banking.Pending {
+		switch {
+		case answers[i].State == banking.Pending:
+			d.askLater(q)
+		case answers[i].Refusal == banking.KeyReused && q.call.Do == banking.Reserve && q.approval != nil && q.approval.Order != nil:
+			d.clashes.push(q)
+		default:
 			rest, theirs = append(rest, q), append(theirs, answers[i])
-			continue
 		}
-		q.pause = min(max(q.pause*3/2, firstPause), tryAgain)
-		time.AfterFunc(q.pause, func() { d.askAgain(q) })
 	}
 	return rest, theirs
+}
+
+// askLater waits longer each time.
+func (d *Desk) askLater(q *question) {
+	q.pause = min(max(q.pause*3/2, firstPause), tryAgain)
+	time.AfterFunc(q.pause, func() { d.askAgain(q) })
 }
 
 func (d *Desk) answer(ctx context.Context, some []*question, answerTo func(int) banking.Answer) {

@@ -56,7 +56,8 @@ type Desk struct {
 	pool   Pool
 
 	questions questions
-	forgone   sync.Map // The IDs of orders that the sweep is ending.
+	clashes   questions // Those that have met another ticket.
+	forgone   sync.Map  // The IDs of orders that the sweep is ending.
 	warnings  rate.Sometimes
 
 	mu     sync.Mutex
@@ -65,7 +66,10 @@ type Desk struct {
 
 // New returns a desk that does nothing until it is run.
 func New(core banking.Core, w Wallet, rows *state.Store, ledger string, pool Pool) *Desk {
-	return &Desk{core: core, wallet: w, rows: rows, ledger: ledger, pool: pool, questions: newQuestions(), warnings: rate.Sometimes{Interval: 10 * time.Second}}
+	return &Desk{
+		core: core, wallet: w, rows: rows, ledger: ledger, pool: pool,
+		questions: newQuestions(), clashes: newQuestions(), warnings: rate.Sometimes{Interval: 10 * time.Second},
+	}
 }
 
 // Run returns when ctx ends.
@@ -74,6 +78,7 @@ func (d *Desk) Run(ctx context.Context) {
 	for range askers {
 		parts.Go(func() { d.ask(ctx) })
 	}
+	parts.Go(func() { d.judgeClashes(ctx) })
 	for len(d.pool) > 0 { // Each era begins afresh. A core that only screens has no books to keep.
 		life, err := d.rows.Life(ctx)
 		if err != nil {
