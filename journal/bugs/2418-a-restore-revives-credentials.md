@@ -12,7 +12,7 @@ Each now stays ended if the node that serves after the restore has any record of
 | Credential | It stays ended | What is left |
 |---|---|---|
 | An account's own token that was revoked | Always: a restore ends them all (bug 2303). | Nothing |
-| A grant's token that was rotated in the lost window | If the wallet ran through the restore, or has its disk, or stood by and followed the rows, or the application makes any call with a later token. | With none of those, it works again once the holder confirms the grant, for whoever also has the application's key. |
+| A grant's token that was rotated, or [revoked](6021-confirming-all-revives-a-revoked-grant.md), in the lost window | If the wallet ran through the restore, or has its disk, or stood by and followed the rows, or the application makes any call with a later token. | With none of those, it works again once the holder confirms the grant, for whoever also has the application's key. |
 | The provider's old token, in a process that slept while its successor ran | If the token's file on that machine has been changed. The process then stops, or stands by, before it uses a restored ledger's rows. | A machine that never got the new file serves under the old token, if it is first to the restored ledger. |
 
 **The fix for grants.** A rotation under a holder's consent, and the first use of its token, are added to the file `rotations` and synced before they are answered. After a restore the wallet makes each later one again, while the grant is still suspended.

@@ -138,6 +138,20 @@ func TestATokenThatWasRotatedInTheLostTimeStaysEnded(t *testing.T) {
 	c.spent(second).want(200)
 }
 
+func TestAGrantThatWasRevokedStaysSoThoughAllIsConfirmedAfterARestore(t *testing.T) {
+	slow.Medium(t)
+	c := newApp(t)
+	byHolder, byClient, kept := c.spender(nil), c.spender(nil), c.spender(nil)
+	backup := c.Backup("A/0")
+	c.revoke(byHolder)
+	c.manage("DELETE", byClient).want(204)
+	c.restore("A", backup, nil)
+	c.confirmAll("A")
+	c.spent(byHolder).want(401)
+	c.spent(byClient).want(401)
+	c.spent(kept).want(200)
+}
+
 // Until the new token is used, the old one can be exchanged for it again.
 func TestARestoreKeepsWhetherARotationCanBeRepeated(t *testing.T) {
 	c := newApp(t)

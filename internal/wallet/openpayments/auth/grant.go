@@ -297,8 +297,7 @@ func (s *Server) continueGrant(r *call.Request) (any, error) {
 }
 
 func (s *Server) cancelGrant(r *call.Request) (any, error) {
-	return r.NoContent(s.continuing(r, func(t *state.Tx, g *Grant) error {
-		g.end(t, s.site.Now())
-		return nil
+	return r.NoContent(s.revoke(func(end func(*state.Tx, *Grant)) error {
+		return s.continuing(r, func(t *state.Tx, g *Grant) error { end(t, g); return nil })
 	}))
 }

@@ -34,13 +34,15 @@ func (s *Server) Grants(ctx context.Context, account string) ([]client.Grant, er
 
 // Revoke ends a grant on its account holder's word.
 func (s *Server) Revoke(ctx context.Context, account, id string) error {
-	return s.rows.Do(ctx, func(t *state.Tx) error {
-		g, err := LoadGrant(t.View, id)
-		if err != nil || g.Account() != account {
-			return call.NotFound(records.Grants)
-		}
-		g.end(t, s.site.Now())
-		return nil
+	return s.revoke(func(end func(*state.Tx, *Grant)) error {
+		return s.rows.Do(ctx, func(t *state.Tx) error {
+			g, err := LoadGrant(t.View, id)
+			if err != nil || g.Account() != account {
+				return call.NotFound(records.Grants)
+			}
+			end(t, g)
+			return nil
+		})
 	})
 }
 

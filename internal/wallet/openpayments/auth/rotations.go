@@ -20,7 +20,7 @@ import (
 	"example.com/relay/internal/wallet/state"
 )
 
-// This file keeps a restore from bringing back the tokens that were rotated in what it has lost. The wallet makes those rotations
+// This file keeps a restore from bringing back the tokens that were rotated or revoked in what it has lost. The wallet does that
 // again, from the rows that it had in memory and from a file. Each record there is a grant's ID, a proof and a rotation, with spaces between.
 
 const (
@@ -39,11 +39,17 @@ type rotation struct {
 	Expires time.Time
 	Stamp   int64
 	Unused  bool
+	Revoked bool `json:",omitempty"`
 }
 
-func (g *Grant) rotation() rotation { return rotation{g.Token, g.TokenExpires, g.Stamp, g.Unused} }
+func (g *Grant) rotation() rotation {
+	return rotation{g.Token, g.TokenExpires, g.Stamp, g.Unused, g.State == Revoked}
+}
 
 func (r rotation) follows(other rotation) bool {
+	if r.Revoked || other.Revoked {
+		return !other.Revoked
+	}
 	return r.Stamp > other.Stamp || r.Stamp == other.Stamp && other.Unused && !r.Unused
 }
 
@@ -52,9 +58,25 @@ func (s *Server) proofOf(id string, encoded []byte) []byte {
 	return []byte(s.derive("rotation of " + id + " " + string(encoded)))
 }
 
-// noteRotation comes after a change of token has committed, and before it is answered. A grant without consent ends at a restore anyway.
+// worthNoting leaves out a grant that never had consent, which ends at a restore anyway.
+func (g *Grant) worthNoting() bool { return g.allowed() || g.Account() != "" && g.State == Revoked }
+
+// revoke ends the grant that some turn passes to end, and notes that before it is answered.
+func (s *Server) revoke(turn func(end func(*state.Tx, *Grant)) error) error {
+	var ended *Grant
+	err := turn(func(t *state.Tx, g *Grant) {
+		g.end(t, s.site.Now())
+		ended = g
+	})
+	if err == nil && ended != nil {
+		s.noteRotation(ended)
+	}
+	return err
+}
+
+// noteRotation comes after a change of token has committed, and before it is answered.
 func (s *Server) noteRotation(g *Grant) {
-	if g.allowed() {
+	if g.worthNoting() {
 		encoded := call.Encode(g.rotation())
 		s.rotations.Add(bytes.Join([][]byte{[]byte(g.ID), s.proofOf(g.ID, encoded), encoded}, []byte(" ")))
 	}
@@ -72,7 +94,7 @@ type Understudy struct {
 // Note takes a grant that the standby has read. It does not wait for the disk.
 func (u *Understudy) Note(id string, before, after state.View) {
 	g, err := LoadGrant(after, id)
-	if err != nil || g.Suspect || !g.allowed() {
+	if err != nil || g.Suspect || !g.worthNoting() {
 		return
 	} else if was, err := LoadGrant(before, id); err == nil && !g.rotation().follows(was.rotation()) {
 		return
@@ -89,13 +111,13 @@ func (u *Understudy) Wait() { u.writes.Wait() }
 
 // restorable returns a grant if it is suspended by a restore, and so may have lost a rotation.
 func restorable(v state.View, id string) *Grant {
-	if g, err := LoadGrant(v, id); err == nil && g.Doubted && !g.Suspect && g.State == Issued {
+	if g, err := LoadGrant(v, id); err == nil && g.Doubted && !g.Suspect && g.allowed() {
 		return g
 	}
 	return nil
 }
 
-// KeepTokens makes again the rotations that a restore has lost. It is given the rows that this process had before. The grants stay suspended.
+// KeepTokens makes again the rotations and revocations that a restore has lost. It is given the rows that this process had before. The other grants stay suspended.
 func (s *Server) KeepTokens(ctx context.Context, before []state.View) error {
 	view := s.rows.Peek()
 	if !view.Restored() {
@@ -124,7 +146,11 @@ func (s *Server) KeepTokens(ctx context.Context, before []state.View) error {
 	}
 	s.readRotations(ctx, kept, consider)
 	return records.Each(ctx, s.rows, slices.Sorted(maps.Keys(lost)), func(t *state.Tx, id string) {
-		if g, r := restorable(t.View, id), lost[id]; g != nil && r.follows(g.rotation()) {
+		switch g, r := restorable(t.View, id), lost[id]; {
+		case g == nil:
+		case r.Revoked:
+			g.end(t, s.site.Now())
+		case g.State == Issued && r.follows(g.rotation()):
 			g.Token, g.TokenExpires, g.Stamp, g.Unused = r.Token, r.Expires, r.Stamp, r.Unused
 			t.Vital()
 			g.Save(t)

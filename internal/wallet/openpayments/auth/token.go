@@ -142,12 +142,14 @@ func (s *Server) rotateToken(r *call.Request) (any, error) {
 
 func (s *Server) revokeToken(r *call.Request) (any, error) {
 	unknown := call.BadClient("there is no such token")
-	return r.NoContent(s.manage(r, unknown, func(t *state.Tx, g *Grant) error {
-		if g.State != Revoked && !s.holds(g, TokenOf(r)) {
-			return unknown
-		}
-		g.end(t, s.site.Now())
-		return nil
+	return r.NoContent(s.revoke(func(end func(*state.Tx, *Grant)) error {
+		return s.manage(r, unknown, func(t *state.Tx, g *Grant) error {
+			if g.State != Revoked && !s.holds(g, TokenOf(r)) {
+				return unknown
+			}
+			end(t, g)
+			return nil
+		})
 	}))
 }
 
