@@ -32,6 +32,12 @@ const MaxStub = 900
 // Suspense names the operator's account from which breaks are settled.
 const Suspense = "suspense"
 
+// Float names the provider's own account. It is paid for a break whose payee has changed hands.
+const Float = "provider-float"
+
+// HolderChanged is the cause of such a break, or of one whose payer has.
+const HolderChanged Refusal = "holder_changed"
+
 // Reconcile asks a connector to check its hops against a restored ledger. The leader
 // sends it to every connector in the directory, again and again until that has finished.
 // After the connectors it asks every other ledger's wallet, which checks that its customers' payments have arrived.
@@ -45,10 +51,12 @@ type Reconcile struct {
 	Round uint64
 	Open  bool // The ledger takes new payments again.
 	Heard bool // Every connector has reported, if only provisionally, or is waived.
+	// Stubs asks another ledger's wallet for something else: to Replay each payment that its customers have had from this ledger, in place of a connector that stays away.
+	Stubs bool
 }
 
 func (m *Reconcile) Code(c *wire.Coder) {
-	c.Fields(&m.Era, &m.Since, &m.Kept, &m.Began, &m.Round, &m.Open, &m.Heard)
+	c.Fields(&m.Era, &m.Since, &m.Kept, &m.Began, &m.Round, &m.Open, &m.Heard, &m.Stubs)
 }
 
 // LeftInDoubt reports whether an escrow's refund may be due to the loss of a later hop, and of the receiver's signature with it.
@@ -64,6 +72,7 @@ type Reconciled struct {
 	Round     uint64 // Of the Reconcile on which it began to look.
 	Finished  bool   // None of those payments is still under way.
 	// Provisional asks the ledger to stay shut until the connector has looked again, which it does once all are Heard.
+	// From another ledger's wallet, it says only that the Stubs are replayed.
 	Provisional bool
 }
 
@@ -79,10 +88,12 @@ type ReadHops struct {
 	From    uint64 // The cursor to start beyond. Held ones come oldest first, and settled ones latest first, from Present.
 	// Since is as in History. With an Escrow it is the payment's deadline, as in Find.
 	Since Instant
+	// Dismissed, with an Escrow, asks instead for the account's proven hops whose breaks were dismissed, and that keep their key for good.
+	Dismissed bool
 }
 
 func (m *ReadHops) Code(c *wire.Coder) {
-	c.Fields(&m.Account, wire.Optional(&m.Escrow), &m.Held, &m.From, &m.Since)
+	c.Fields(&m.Account, wire.Optional(&m.Escrow), &m.Held, &m.From, &m.Since, &m.Dismissed)
 }
 
 // Hops are escrows with all their evidence: routes, proofs, and the notes of those that the account paid.
@@ -135,7 +146,7 @@ func (m *Reinstate) Code(c *wire.Coder) {
 }
 
 // Replay takes a payment's stub from a connector back to its origin, which reinstates the first hop if that is lost,
-// and claims any universal hops that are still held.
+// and claims any universal hops that are still held. A receiver's wallet may send one too, with a proof.
 type Replay struct {
 	Tag     uint64
 	Terms   Terms
@@ -343,8 +354,9 @@ type Breaks struct {
 	Unchecked   []string // The wallets that may yet list an Undelivered break.
 	Away        []string // Those of Unfinished without which the ledger opened, and that have still not reported. The ledger's own wallet counts as one.
 	Waived      []string // Those of Unfinished for which the operator no longer waits, whether or not they have reported.
+	Stubs       []string // The wallets for which a waiver of unknown keys still waits.
 }
 
 func (m *Breaks) Code(c *wire.Coder) {
-	c.Fields(&m.Era, &m.Kept, &m.Began, &m.Open, &m.Awaited, &m.Unfinished, wire.List(&m.Breaks), &m.More, &m.Unchecked, &m.Away, &m.Waived)
+	c.Fields(&m.Era, &m.Kept, &m.Began, &m.Open, &m.Awaited, &m.Unfinished, wire.List(&m.Breaks), &m.More, &m.Unchecked, &m.Away, &m.Waived, &m.Stubs)
 }

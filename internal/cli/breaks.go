@@ -87,6 +87,7 @@ Many mend themselves, so wait until every connector has finished before you sett
 		result := map[string]any{
 			"ledger": o.ledger.ID, "restored": b.Began != 0, "open": b.Open, "finished": finished, "breaks": list,
 			"awaited": append([]string{}, b.Awaited...), "unfinished": append([]string{}, b.Unfinished...), "owed": owed, "from_suspense": advanced,
+			"keys_wait_for":      append([]string{}, b.Stubs...),
 			"unfinished_wallets": append([]string{}, b.Unchecked...), "waived": append([]string{}, b.Waived...), "locked_in_doubt": locked,
 		}
 		return o.answer(result, func() {
@@ -148,6 +149,9 @@ func (o *operator) sayProgress(b *protocol.Breaks) {
 	default:
 		o.say("It takes new payments, and every connector has finished.")
 	}
+	if len(b.Stubs) > 0 {
+		o.say("Keys that are not provably new stay in doubt until these wallets have shown what their customers received: %s.", strings.Join(b.Stubs, ", "))
+	}
 	if b.Open && len(b.Unchecked) > 0 {
 		o.say("These wallets have yet to check that their customers' payments are here: %s.", strings.Join(b.Unchecked, ", "))
 	}
@@ -193,6 +197,7 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 		protocol.Busy:              "its payment is still under way, and its money cannot be held again",
 		protocol.Expired:           "its proof may have been made late, so it may have been refunded",
 		protocol.NotAuthorized:     "it came after reconciling had ended, and no other member has reported it",
+		protocol.HolderChanged:     "one of its accounts has been closed since, so the suspense account pays its payee, or the provider if that has left",
 		protocol.KeyReused:         "its key has paid again since",
 		protocol.AttemptOutOfOrder: "another attempt under its key is still held",
 	}[x.Cause], string(x.Cause))
@@ -200,26 +205,20 @@ func (o *operator) explainBreak(x *protocol.Break) string {
 
 func waiveCommand() *cobra.Command {
 	var o operator
-	var unknownKeys, oldKeys bool
+	var unknownKeys bool
 	cmd := &cobra.Command{
-		Use: "waive LEDGER {CONNECTOR... | --unknown-keys | --old-keys}", Short: "Let a restored ledger take new payments without a connector's report", Args: cobra.MinimumNArgs(1),
+		Use: "waive LEDGER {CONNECTOR... | --unknown-keys}", Short: "Let a restored ledger take new payments without a connector's report", Args: cobra.MinimumNArgs(1),
 		Long: `Stop waiting for connectors that are down. Until one of them reports, a lost payment
 that it carried is not found. So the ledger takes only orders whose keys are UUIDv7s
 from over 5 minutes after the restore, and others get "unavailable". With --unknown-keys
-it takes any: a repeat of a lost order then pays again, at the suspense account's cost.
+the other ledgers' wallets bring back what their customers received, and it then takes any.
+That also opens a ledger that has "untraced" breaks, and a repeat of one of those pays again.
 A waived connector no longer keeps the escrows in doubt from being dismissed. Nor does
 the ledger's own wallet, once waived, while it seeks their signatures. Another ledger's
-wallet that is waived no longer keeps accounts from being closed.
-
---old-keys needs no restore. It is for an upgraded ledger whose status has "old_keys", since
-the archive's first volumes are gone for good. A key that an earlier release lost may then pay again.`,
+wallet that is waived no longer keeps accounts from being closed.`,
 	}
-	cmd.Flags().BoolVar(&oldKeys, "old-keys", false, "take keys that are not UUIDv7s, without checking the archive for those that an earlier release lost")
-	cmd.Flags().BoolVar(&unknownKeys, "unknown-keys", false, "open although the keys of some lost payments are unknown, so that a repeat of one pays again")
+	cmd.Flags().BoolVar(&unknownKeys, "unknown-keys", false, "find lost payments' keys without the waived connectors, and open although an untraced payment may pay again")
 	return o.ledgerCommand(cmd, func(b *protocol.Breaks, connectors []string) error {
-		if oldKeys {
-			return o.waiveOldKeys(len(connectors) > 0 || unknownKeys)
-		}
 		if len(connectors) == 0 && !unknownKeys {
 			return refusal(protocol.Malformed, "name the connectors, or give --unknown-keys")
 		}

@@ -7,29 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/relay/internal/ledger/native/archive"
-	"example.com/relay/internal/ledger/native/book"
-	"example.com/relay/protocol"
 )
 
 // This file has the operator's word for what an earlier release left, and a ledger cannot check.
-
-func (o *operator) waiveOldKeys(withOthers bool) error {
-	if withOthers {
-		return refusal(protocol.Malformed, "give --old-keys by itself")
-	}
-	reply, err := o.exchange(&protocol.Waive{Connector: book.OldKeys})
-	switch {
-	case err != nil:
-		return err
-	case reply.Refusal == protocol.Unavailable:
-		return refusal(reply.Refusal, "%s cannot record that until every listed replica runs this release: start or remove those that do not", o.ledger.ID)
-	case reply.Refusal != protocol.OK:
-		return refusal(reply.Refusal, "%s has not taken the waiver", o.ledger.ID)
-	}
-	return o.answer(map[string]any{"ledger": o.ledger.ID, "waived": []string{book.OldKeys}}, func() {
-		o.say("%s does not wait for its first volumes.", o.ledger.ID)
-	})
-}
 
 func adoptArchiveCommand() *cobra.Command {
 	var vouch bool

@@ -228,7 +228,7 @@ func TestAnOldKeyDoesNotPayAgainThoughNoDiskHasIt(t *testing.T) {
 	c.wantPaidOnce(c.upgradeBadCopies(func(h *host) { must(t, h.disk.RemoveAll("/data/archive")) }))
 }
 
-func TestTheOperatorMayWaiveOldKeysWhoseVolumesAreGone(t *testing.T) {
+func TestOnlyNewAccountsUseUndatedKeysWhileTheFirstVolumesAreGone(t *testing.T) {
 	slow.Medium(t)
 	t.Parallel()
 	for _, replicas := range []int{1, 3} {
@@ -239,14 +239,17 @@ func TestTheOperatorMayWaiveOldKeysWhoseVolumesAreGone(t *testing.T) {
 		wallet.want(protocol.Unavailable, transfer(3))
 		wallet.want(protocol.Unavailable, &protocol.Find{Payer: first.Payer, Key: first.Key, Sure: true})
 		c.fill() // Its key has a time.
-		if why := c.leader().replica.Status().OldKeys; !strings.Contains(why, "relay ledger waive L --old-keys") {
+		if why := c.leader().replica.Status().OldKeys; !strings.Contains(why, "newly opened accounts") {
 			t.Errorf("its status says %q", why)
 		}
-		c.member("operator").ok(waiver)
+		c.member("operator").want(protocol.NotAuthorized, waiver)
+		wallet.ok(&protocol.Administer{Slot: protocol.SlotOf("young", uuidAt(c.now)), Account: "young"})
+		wallet.ok(&protocol.Transfer{Slot: protocol.SlotOf("1", uuidAt(c.now)), Payee: "young", Amount: 5})
 		for key := range 2 {
-			if wallet.ok(transfer(3 + key)); c.leader().replica.Status().OldKeys != "" {
-				t.Error("its status still waits")
-			}
+			wallet.want(protocol.Unavailable, transfer(1))
+			wage := slot("young", key)
+			wallet.want(protocol.NotFound, &protocol.Find{Payer: wage.Payer, Key: wage.Key, Sure: true})
+			wallet.ok(&protocol.Transfer{Slot: wage, Payee: "2", Amount: 1})
 			c.pass(untilCheckpoint)
 			for _, h := range c.replicas {
 				c.kill(h)

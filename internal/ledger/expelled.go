@@ -5,7 +5,6 @@ import (
 
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/ledger/native/book"
-	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/protocol"
 )
 
@@ -33,11 +32,11 @@ func (r *Replica) expelled() []book.Expelled {
 // reporters are the connectors whose word a restored ledger needs: those in the directory, and any that has left it with keys that it may hide.
 func (r *Replica) reporters() []string {
 	names, w := slices.Clip(r.connectors()), r.book.Window()
-	if !w.Restored() || w.Ended() || w.Excused(restore.UnknownKeys) {
+	if !w.Restored() || w.Ended() || r.keysFound() {
 		return names
 	}
 	for _, m := range r.expelled() {
-		if (w.Awaits(m.Connector) || w.MayHideKeys(m.Connector)) && !r.book.PrecedesLoss(&m) {
+		if (w.Awaits(m.Connector) || w.Silent(m.Connector)) && !r.book.PrecedesLoss(&m) {
 			names = append(names, m.Connector)
 		}
 	}

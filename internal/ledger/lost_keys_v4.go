@@ -145,7 +145,7 @@ func (l *leader) oldKeys() string {
 	case !owed && (s.stuck || s.missed):
 		return "waits to switch formats, which it does once every listed replica runs this release: start or remove any that does not"
 	case s.stuck:
-		return fmt.Sprintf("waits for the volume with the cursor %d: bring it back to any replica's archive, or if it is gone for good, run: relay ledger waive %s --old-keys", s.after+1, l.ledger.ID)
+		return fmt.Sprintf("waits for the volume with the cursor %d: bring it back to any replica's archive, or if it is gone for good, use UUIDv7s or newly opened accounts", s.after+1)
 	}
 	return fmt.Sprintf("is reading the archive, and has come to the cursor %d of at most %d", s.after, l.book.Cursor())
 }
@@ -160,7 +160,7 @@ func (l *leader) mayBeLost(c *caller, command wire.Value) protocol.Refusal {
 	if m, ok := command.(*protocol.Transfer); ok {
 		slot = &m.Slot
 	}
-	if slot == nil || slot.Time != 0 || slot.Attempt > 0 {
+	if slot == nil || slot.Time != 0 || slot.Attempt > 0 || l.book.Newcomer(slot.Payer) {
 		return protocol.OK
 	}
 	if id := slot.On(l.ledger.ID); l.book.Escrow(id, false) != nil || l.book.Used(id) != 0 {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
@@ -15,22 +14,6 @@ func TestASoundMajorityServesUnattendedThoughOneOfItWasDemoted(t *testing.T) {
 	unanswered := c.unanswered("wallet", "1")
 	if c.pass(time.Minute); unanswered() {
 		t.Error("two sound replicas of three have been in touch for a minute, and a transfer has no answer")
-	}
-}
-
-func TestAKeyPaysOnceThoughTheOperatorWaivesOldKeys(t *testing.T) {
-	bugs.Open(t, 6051, bugs.Always)
-	c := forgetful(t, 1, 0).up()
-	c.upgradeBadCopies(func(h *host) { must(t, h.disk.RemoveAll("/data/archive")) })
-	c.member("operator").ok(&protocol.Waive{Connector: book.OldKeys})
-	wallet := c.member("wallet")
-	balance := func() protocol.Amount {
-		return wallet.ok(&protocol.GetBalance{Account: "2"}).(*protocol.Balance).Available
-	}
-	had := balance()
-	wallet.ask(transfer(1))
-	if again := balance() - had; again != 0 {
-		t.Errorf("a repeat of the first transfer pays %d again", again)
 	}
 }
 

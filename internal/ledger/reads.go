@@ -166,7 +166,7 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 			*work += e.Attempt
 			return new(c.View(e, l.book)), protocol.OK
 		}
-		if m.Sure && m.Time == 0 && l.undatedKeys() != protocol.OK {
+		if m.Sure && m.Time == 0 && l.undatedKeys() != protocol.OK && !l.book.Newcomer(m.Payer) {
 			return nil, l.undatedKeys() // An earlier release may have lost its key.
 		}
 		if !m.Sure && l.book.Floor().Passed(m.Time) {

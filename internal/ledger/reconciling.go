@@ -113,6 +113,11 @@ func (l *leader) tickReconciling() {
 			l.out.Send(name, &protocol.Echo{}) // Directories are compared on any link.
 		}
 	}
+	if l.ticks%askConnectorsEvery == 0 {
+		for _, name := range l.askedForStubs() {
+			l.out.Send(name, &protocol.Reconcile{Era: w.Era, Since: w.Since, Kept: w.Kept, Began: w.Began, Stubs: true})
+		}
+	}
 	if !w.Shut() && l.ticks%askConnectorsEvery == 0 {
 		for _, name := range l.unchecked() {
 			l.out.Send(name, w.AskWallet(name))
@@ -137,7 +142,12 @@ func authorize(c *caller, command wire.Value) protocol.Refusal {
 		}
 	case *protocol.Reconciled:
 		allowed, m.Connector = c.Connector || c.Origin || c.Wallet, c.Name
-	case *protocol.Waive, *protocol.Settle, *protocol.Prove:
+		if m.Provisional && !c.Connector {
+			m.Connector, m.Provisional = restore.StubsOf(c.Name), false
+		}
+	case *protocol.Waive:
+		allowed = c.Operator && m.Connector != book.OldKeys
+	case *protocol.Settle, *protocol.Prove:
 		allowed = c.Operator
 	case *protocol.Administer:
 		allowed = c.Wallet || c.Operator
@@ -174,6 +184,12 @@ func (l *leader) hops(m *protocol.ReadHops, in source, work *int) *protocol.Hops
 		return page.More
 	}
 	switch {
+	case m.Escrow != nil && m.Dismissed:
+		for _, item := range l.book.Breaks().OfEscrow(*m.Escrow) {
+			if item.Closed && item.Waiting != nil && item.Payer == m.Account && !full() {
+				add(&protocol.Escrow{ID: item.Escrow, Prepare: item.Waiting.Prepare, State: protocol.Prepared})
+			}
+		}
 	case m.Escrow != nil:
 		add(in.one(l.book.Kept(*m.Escrow, true)))
 		if lost := l.book.Breaks().HeldKey(*m.Escrow); len(page.Hops) == 0 && lost != nil && lost.Payer == m.Account && !lost.Unvouched {
@@ -231,7 +247,7 @@ func (l *leader) breaks(c *caller, m *protocol.GetBreaks, work *int) (wire.Value
 func (r *Replica) progress() *protocol.Breaks {
 	w := r.book.Window()
 	answer := &protocol.Breaks{Era: w.Era, Kept: w.Kept, Began: w.Began, Open: !w.Shut(), Unchecked: slices.DeleteFunc(r.unchecked(), w.Waived)}
-	answer.Awaited = r.informants()
+	answer.Awaited, answer.Stubs = r.informants(), r.askedForStubs()
 	if r.awaitsOperator() {
 		answer.Awaited = append(answer.Awaited, restore.UnknownKeys)
 	}

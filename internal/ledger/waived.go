@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/ledger/native/settled"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -12,6 +13,7 @@ import (
 
 // A connector that was waived may have the only trace of a lost payment, under any key. So until it reports,
 // a customer's key is in doubt unless its own time shows that it is later than the restore.
+// If it will not come back, the operator has the receivers' wallets bring what it has paid out, and that ends the doubt too.
 
 // maxKeyLead is how far ahead a key may be dated, if a connector is to be paid under it. Without a limit, no key's time would show that it is new.
 // A shorter one refuses more clients for their clocks, and a longer one keeps all orders out for longer after a restore with a waiver.
@@ -32,7 +34,28 @@ func (r *Replica) doubtsKey(keyTime protocol.Instant) bool {
 	if !w.Restored() || w.Finished || keyTime > w.Began.Add(maxKeyLead+settled.KeyLead) && !r.book.History().LostEarlier(w.Kept) {
 		return false
 	}
-	return slices.ContainsFunc(r.reporters(), w.MayHideKeys)
+	return slices.ContainsFunc(r.reporters(), w.Silent) && !r.keysFound()
+}
+
+// keysFound reports whether every key that has reached a receiver has been brought back without the connectors.
+func (r *Replica) keysFound() bool {
+	return r.book.Window().Excused(restore.UnknownKeys) && len(r.withStubs()) == 0
+}
+
+// withStubs are the other ledgers' wallets that have yet to do their part in that.
+func (r *Replica) withStubs() []string {
+	return slices.DeleteFunc(slices.Clone(r.directory.Names(config.Wallet)), func(name string) bool {
+		return name == r.ledger.Wallet || !r.book.Window().AwaitsStubs(name)
+	})
+}
+
+// askedForStubs is withStubs, unless every connector has reported after all.
+func (r *Replica) askedForStubs() []string {
+	w := r.book.Window()
+	if w.Finished || !slices.ContainsFunc(r.reporters(), func(name string) bool { return w.Silent(name) || w.Unheard(name) }) {
+		return nil
+	}
+	return r.withStubs()
 }
 
 // lostUnmarked reports whether a restore may have lost payments that a bank's core has posted, and cannot recognise.

@@ -26,7 +26,11 @@ func (w *Wallet) readBreaks(a customer.Arrears, after protocol.Hash, done Answer
 			return
 		}
 		a.Unchecked = a.Unchecked || len(page.Unchecked) > 0
+		var closed []protocol.Break
 		for _, b := range page.Breaks {
+			if b.Closed && b.Kind == protocol.Blocked && b.By == w.home.Ledger.Wallet {
+				closed = append(closed, b)
+			}
 			switch after = b.ID(); {
 			case !b.Closed:
 				a.Accounts[b.Payer], a.Accounts[b.Payee] = true, true
@@ -34,11 +38,40 @@ func (w *Wallet) readBreaks(a customer.Arrears, after protocol.Hash, done Answer
 				a.Compensated[b.Payee] = true
 			}
 		}
-		if page.More {
-			w.readBreaks(a, after, done)
+		w.addDismissed(a, closed, done, func(a customer.Arrears) {
+			if page.More {
+				w.readBreaks(a, after, done)
+			} else {
+				w.addUnderWay(a, page.Began, done)
+			}
+		})
+	})
+}
+
+// addDismissed reads the orders of those closed breaks that keep their keys.
+func (w *Wallet) addDismissed(a customer.Arrears, closed []protocol.Break, failed Answer[customer.Arrears], next func(customer.Arrears)) {
+	if len(closed) == 0 {
+		next(a)
+		return
+	}
+	b := &closed[0]
+	read := func(string) wire.Value {
+		return &protocol.ReadHops{Account: b.Payer, Escrow: &b.Escrow, Dismissed: true}
+	}
+	unlessUnopened := func(_ customer.Arrears, refusal *client.Error) {
+		if customer.RefusalOf(refusal) == protocol.UnknownAccount { // The restore has lost its grants with it.
+			w.addDismissed(a, closed[1:], failed, next)
 		} else {
-			w.addUnderWay(a, page.Began, done)
+			failed(customer.Arrears{}, refusal)
 		}
+	}
+	customer.Read(w.home, "", read, unlessUnopened, func(page *protocol.Hops) {
+		for i := range page.Hops {
+			if p, ours := w.sender.Slots.View(&page.Hops[i].Escrow); ours {
+				a.Dismissed = append(a.Dismissed, p)
+			}
+		}
+		w.addDismissed(a, closed[1:], failed, next)
 	})
 }
 

@@ -28,9 +28,12 @@ func (w *Wallet) claimFor(receiver string, payments []protocol.PaymentSignature)
 
 // asked takes a restored ledger's question.
 func (w *Wallet) asked(ledger string, m *protocol.Reconcile) {
-	if ledger == w.home.Ledger.ID {
+	switch {
+	case ledger == w.home.Ledger.ID:
 		w.replays.Asked(m)
-	} else {
+	case m.Stubs:
+		w.arrivals.AskedForStubs(ledger, w.config.Network.Ledger(ledger).Wallet, m)
+	default:
 		w.arrivals.Asked(ledger, m)
 	}
 }

@@ -86,6 +86,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 		*lost.Judge
 	}{w.sender, w.sender.Restores})
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox, w.rows)
+	w.arrivals.Send, w.arrivals.EachHeldSince = w.out.Send, w.receiver.EachHeldSince
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Slots.Details
 	w.market.Payee, w.market.Payer = w.sender.ExpectToPay, postbox.Expect
 	w.equip(c)
@@ -154,9 +155,11 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 			w.asked(w.config.Network.Member(from).Ledger, m)
 		}
 	case *protocol.Replay:
-		if w.config.Network.Is(from, config.Connector) {
+		if paid := m.Proof != nil && !m.Refunded && m.First == nil; w.config.Network.Is(from, config.Connector) || paid && w.config.Network.Is(from, config.Wallet) {
 			w.replays.Take(now, from, m)
 		}
+	case *protocol.Replayed:
+		w.arrivals.Replayed(from, m)
 	case *protocol.Reply, *protocol.Changes:
 		w.heard++
 	case *protocol.Signed:

@@ -106,22 +106,6 @@ func TestAConnectorThatWasFrozenPaysNothingOutAfterARestore(t *testing.T) {
 	})
 }
 
-func TestAKeyPaysOnceThoughTheOperatorWaivesUnknownKeys(t *testing.T) {
-	bugs.Open(t, 6050, bugs.Always)
-	attack(t, func(d *disaster) {
-		o := d.send(time.Second, client.Atomic, workload.Accept, 5*time.Minute)
-		o.Receiver = "B:1"
-		d.lose("A", 0, 4*time.Second, time.Second)
-		d.keepAway(d.named["c0"], 4*time.Second, 7*time.Second)
-		d.runUntil(d.now.Add(time.Minute))
-		d.order(o)
-		d.runUntil(d.now.Add(time.Minute))
-		if got := d.available("B", "1") - customerBalance; got != 100 {
-			t.Errorf("an order of 100 has paid its receiver %d", got)
-		}
-	})
-}
-
 // The operator goes on without c0, and dismisses the doubt. c0 then returns with the proof.
 func TestAnOrderThatWasDismissedAndToldRefundedIsNotThenPaid(t *testing.T) {
 	bugs.Open(t, 6060, bugs.Always)
@@ -170,6 +154,22 @@ func TestADeclinedUniversalEscrowThatARestoreHoldsAgainIsRefundedByItsExpiry(t *
 		d.runUntil(d.now.Add(10 * time.Minute))
 		if locked := customerBalance - d.available("A", "1"); locked != 0 {
 			t.Errorf("ten minutes later the sender lacks %d, and A lists %d escrows as in doubt", locked, len(d.doubts("A")))
+		}
+	})
+}
+
+func TestAKeyPaysOnceThoughTheOperatorOpensWithAnUntracedPayment(t *testing.T) {
+	bugs.Open(t, 7940, bugs.Always)
+	attack(t, func(d *disaster) {
+		d.leaveOutStubs(true)
+		o := d.send(time.Second, client.Atomic, workload.Accept, 5*time.Minute)
+		d.lose("A", 0, 6*time.Second, time.Second)
+		d.waiveKeys("A", 10*time.Second)
+		d.runUntil(d.now.Add(time.Minute))
+		d.order(o)
+		d.runUntil(d.now.Add(time.Minute))
+		if got := d.available("C", "1") - customerBalance; got != 100 {
+			t.Errorf("an order of 100 has paid its receiver %d", got)
 		}
 	})
 }

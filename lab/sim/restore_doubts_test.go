@@ -121,7 +121,7 @@ func TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce(t *testing
 	})
 }
 
-// The only connector that could show the payment never does. No record is left on A to list.
+// The only connector that could show the payment never does. No record is left on A, so the receiver's wallet brings it back.
 func TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOnce(t *testing.T) {
 	attack(t, func(d *disaster) {
 		o, ordered := d.send(time.Second, client.Universal, workload.Accept, 20*time.Second), d.now.Add(time.Second)
@@ -135,7 +135,7 @@ func TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOn
 		}
 		d.order(o)
 		d.runUntil(d.now.Add(time.Minute))
-		if sender, receiver := d.available("A", "1"), d.available("B", "1"); sender != customerBalance || receiver != customerBalance+100 {
+		if sender, receiver := d.available("A", "1"), d.available("B", "1"); sender != customerBalance-102 || receiver != customerBalance+100 {
 			t.Errorf("the sender ends with %d, and the receiver with %d", sender, receiver)
 		}
 	})

@@ -207,10 +207,11 @@ func (o *Office) command(ctx context.Context, deed customer.Deed, all []*target)
 		all = slices.DeleteFunc(slices.Clone(all), func(t *target) bool { return t.account == client.Float })
 	}
 	var commands []wire.Value
+	restored := o.rows.Peek().Restored() // Its book must then know who has left a pool, since it may yet be shown a payment of theirs.
 	for _, t := range all {
 		deed.Subject = o.address(t.account)
 		m := &protocol.Administer{Slot: newSlot(), Account: t.account, Act: acts[action], Note: customer.HandOver{Deed: deed, Holder: uint64(t.next)}.Note()}
-		if action == client.Rename || t.pooled {
+		if action == client.Rename || t.pooled && !restored {
 			m.Account, m.Act = client.Float, protocol.OpenAccount
 		}
 		if t.key != "" {
@@ -221,6 +222,14 @@ func (o *Office) command(ctx context.Context, deed customer.Deed, all []*target)
 	replies, err := o.wallet.AskAll(ctx, commands...)
 	var unopened []*target
 	for i, r := range replies {
+		if r.Refusal == protocol.Unsupported && all[i].pooled { // A replica that is away keeps it at a format before 4.4.
+			m := *commands[i].(*protocol.Administer)
+			m.Account, m.Act = client.Float, protocol.OpenAccount
+			if _, err := ask[*protocol.Escrow](ctx, o, &m); err != nil {
+				return err
+			}
+			continue
+		}
 		if r.Refusal == protocol.OK {
 			continue
 		}

@@ -3,6 +3,7 @@ package accounts
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
@@ -73,7 +74,7 @@ func (o *Office) handOverPooled(ctx context.Context, all []*target) error {
 	if err := o.namePooled(ctx, all); err != nil {
 		return err
 	}
-	if all = those(all, func(t *target) bool { return !t.kept }); len(all) == 0 {
+	if all = those(live(all), func(t *target) bool { return !t.kept }); len(all) == 0 {
 		return nil
 	}
 	return o.handOver(ctx, all, func(ctx context.Context, some []*target) error {
@@ -89,7 +90,12 @@ func (o *Office) present(t *target) holders.Number { return holders.Of(o.rows.Pe
 
 func successor(t *target) holders.Number { return t.next }
 
-func keyless(t *target) bool { return t.key == "" }
+// earlierRelease begins the key that a provider gives to a lost closing from before closings had any. It tells one from another, and names no holder.
+const earlierRelease = "earlier-release:"
+
+func keyless(t *target) bool {
+	return t.key == "" || t.lost && strings.HasPrefix(t.key, earlierRelease)
+}
 
 // witnessed leaves out a lost closing. The core knows its number already, or else nobody does, and ours is only a count.
 func witnessed(t *target) bool { return keyless(t) && !t.lost }
@@ -165,21 +171,24 @@ func (o *Office) namePooled(ctx context.Context, all []*target) error {
 }
 
 // findKept finds the lost closings that have been repeated already. If only a count gave the present holder its number, this may be
-// the next of several. It is taken for that, since too high a number refuses a holder its own returns, and too low pays it another's.
+// the next of several. It is refused, since too high a number refuses a holder its own returns, and too low pays it another's.
 func (o *Office) findKept(ctx context.Context, rows state.View, all []*target) error {
 	eras, err := o.wallet.Eras(ctx)
 	if err != nil {
 		return err
 	}
 	all = those(all, func(t *target) bool {
-		return t.lost && t.next != 0 && holders.Since(rows, t.account) >= eras.Current().Cursor
+		return t.lost && t.key == "" && t.next != 0 && holders.Since(rows, t.account) >= eras.Current().Cursor
 	})
 	known, err := o.Witness.Recall(ctx, tenures(all, successor))
 	if err != nil {
 		return err
 	}
 	for i, t := range all {
-		t.kept = known[i] || t.next.Keyed()
+		if t.kept = known[i] || t.next.Keyed(); !t.kept {
+			t.refusal = wallet.Refuse(protocol.AccountExists,
+				"a lost closing of %s has been repeated already: if this is another, give it a key of its own that begins with %q", o.address(t.account), earlierRelease)
+		}
 	}
 	return nil
 }

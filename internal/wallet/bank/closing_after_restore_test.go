@@ -211,13 +211,34 @@ func TestTwoLostClosingsThatTheCoreDoesNotKnowAreTwoHolders(t *testing.T) {
 	closeUnmarked()
 	rent := l.paid("rent")
 	l.restoreAndRepeat("A", backup, func() {
-		for i := range 2 {
-			if len(l.close("", true).Unchanged) > 0 {
-				t.Errorf("repeat %d is said to be unchanged", i)
+		for i, key := range []string{"", "earlier-release:2", "earlier-release:2"} {
+			if unchanged := len(l.close(key, true).Unchanged) > 0; unchanged != (i == 2) {
+				t.Errorf("whether repeat %d is unchanged is said to be %t", i, unchanged)
 			}
 		}
 	})
 	l.wantOwner("gift", gift, "already_debited refunded holder_in_doubt")
+	l.wantOwner("rent", rent, "own paid")
+}
+
+// The core has no mark of the closing, as after one by an earlier release.
+func TestAHolderKeepsItsPaymentThoughALostClosingIsRepeatedTwice(t *testing.T) {
+	slow.Medium(t)
+	l := newLettings(t)
+	backup := l.Backup("A/0")
+	l.bank.unmarked.Store(true)
+	l.close("", false)
+	l.bank.unmarked.Store(false)
+	rent := l.paid("rent")
+	l.restoreAndRepeat("A", backup, func() {
+		l.close("", true)
+		again := closePooled
+		again.Lost = true
+		result, err := l.Wallet("A").ChangeAccounts(t.Context(), again)
+		if refusal := result.Refused[0]; err != nil || refusal == nil || !strings.Contains(refusal.Message, "earlier-release:") {
+			t.Errorf("the second repeat gets %+v (%v)", result, err)
+		}
+	})
 	l.wantOwner("rent", rent, "own paid")
 }
 

@@ -145,3 +145,33 @@ func TestABreakDoesNotPayTheHolderThatCameDuringTheHalt(t *testing.T) {
 		t.Errorf("the next holder is paid %d of the last one's", after-before)
 	}
 }
+
+// The payment is found by its sender's wallet, or brought back by its connector.
+func TestABreakDoesNotPayTheHolderThatCameAfterAWaiver(t *testing.T) {
+	slow.Medium(t)
+	for _, returns := range []string{"B/wallet", "AB"} {
+		t.Run(returns, func(t *testing.T) {
+			l := newLettings(t)
+			l.loseGift("B/wallet")
+			l.Eventually("the wallet to take changes", func() bool {
+				result, err := l.Wallet("A").ChangeAccounts(t.Context(), client.AccountChange{Action: client.Open, Accounts: []string{"A:new"}})
+				return l.breaks().Open && err == nil && len(result.Refused) == 0
+			})
+			l.LiftHalt("A")
+			l.Operate("A", &protocol.Waive{Era: l.breaks().Era, Connector: "B/wallet"})
+			l.close("left", false)
+			l.Start(returns)
+			l.Eventually("the break", func() bool { return len(l.breaks().Breaks) == 1 })
+			owed, before := l.breaks().Breaks[0], l.a.Account("2541").Balance
+			l.FundSuspense("A", owed.Amount)
+			l.Operate("A", &protocol.Settle{Break: owed.ID()})
+			l.agree(l.a, "A", nil)
+			if after := l.a.Account("2541").Balance; after != before {
+				t.Errorf("the next holder is paid %d of the last one's", after-before)
+			}
+			if float, err := l.Wallet("A").Account(t.Context(), "A:"+client.Float); err != nil || float.Available != 70 {
+				t.Errorf("the provider has %d of the last holder's 70 (%v)", float.Available, err)
+			}
+		})
+	}
+}

@@ -1,6 +1,9 @@
 package customer
 
-import "example.com/relay/protocol"
+import (
+	"example.com/relay/client"
+	"example.com/relay/protocol"
+)
 
 // Arrears are the payments from before a restore that the ledger's history may lack, up to a cursor.
 type Arrears struct {
@@ -13,6 +16,8 @@ type Arrears struct {
 	Accounts map[string]bool
 	// Compensated accounts were paid from the suspense account, by a transfer that has no memo.
 	Compensated map[string]bool
+	// Dismissed orders have a proof that their receivers were paid. The operator has left their senders uncharged, so no history has them.
+	Dismissed []client.Payment
 	// Keys start with BillPrefix, and are those of the orders under way, old or new.
 	Keys map[string][]string // By account.
 }

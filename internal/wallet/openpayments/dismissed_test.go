@@ -3,16 +3,14 @@ package openpayments_test
 import (
 	"testing"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 func TestALostPaymentWhoseBreakWasDismissedIsNotDenied(t *testing.T) {
-	bugs.Open(t, 7701, bugs.Always)
 	slow.Test(t)
 	c := newApp(t)
-	grant, backup := c.spender(nil), c.Backup("A/0")
+	grant, backup := c.spender(object{"debitAmount": usd(150_050)}), c.Backup("A/0")
 	c.Operate("A", &protocol.Transfer{Slot: protocol.SlotOf(protocol.Mint, "deposit"), Payee: "1", Amount: 100_000})
 	lost := c.outcome(grant, c.pay(grant, c.quoteFor(150_000))).want(200, "failed=false")
 	c.restore("A", backup, nil)
@@ -24,7 +22,6 @@ func TestALostPaymentWhoseBreakWasDismissedIsNotDenied(t *testing.T) {
 	})
 	c.read(grant, lost).wantPostponed()
 	c.Operate("A", &protocol.Settle{Break: page.Breaks[0].ID(), Dismiss: true})
-	if a := c.read(grant, lost); a.status == 404 {
-		t.Error("a payment that its receiver has had is read as one that was never made")
-	}
+	c.patiently(func() answer { return c.read(grant, lost) }).want(410)
+	c.patiently(func() answer { return c.pay(grant, c.quoteFor(100)) }).want(403, insufficient)
 }

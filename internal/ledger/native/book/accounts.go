@@ -107,6 +107,7 @@ func (b *Book) use(name string) *funds {
 
 // addAccount makes one that has a name of its own.
 func (b *Book) addAccount(name string, holders Holders) *funds {
+	b.noteNewcomer(name)
 	return b.setHolders(b.names.Add(name), b.placeOf(holders))
 }
 

@@ -52,6 +52,8 @@ type Book struct {
 	names           *names.Table
 	pools           []protocol.Pool
 	freezes         freezes
+	handovers       handovers
+	newcomers       map[string]bool // The accounts that are too young to have lost a key: see Recovered.
 	expulsions      map[string]expulsion
 	pages           map[int]*[perPage]funds // The customers'.
 	unused          funds                   // Those of a customer who has none in a page. They never change.
@@ -83,6 +85,7 @@ func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, 
 		pages:    map[int]*[perPage]funds{},
 		charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(), due: due{}, bars: bars{},
 		settledLately: settledLately{}, Rows: rows.New(s), breaks: restore.NewList(), expulsions: map[string]expulsion{},
+		handovers: handovers{}, newcomers: map[string]bool{},
 	}
 	s.SetLedger(ledger)
 	if err := b.openAccounts(); err != nil {

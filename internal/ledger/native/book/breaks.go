@@ -164,7 +164,8 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	}
 	// Where only money is lacking, the payer is given that, and the hop executes. Otherwise its slot is gone, and the payee is paid directly.
 	funded := item.Cause == protocol.InsufficientFunds || item.Cause == protocol.PriceTooLow || needsWord(item.Cause)
-	to, amount := item.Payee, item.Amount
+	creditor := b.creditor(listed)
+	to, amount := creditor, item.Amount
 	if funded {
 		to, amount = item.Payer, listed.Waiting.Short
 		if !b.Holds(item.Escrow) {
@@ -180,7 +181,7 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 		return protocol.Unsupported // A connector that has paid onward lists its own break.
 	case item.Cause == protocol.UnknownAccount, item.Cause == protocol.AttemptOutOfOrder && !b.isCustomer(item.Payee):
 		return item.Cause // It goes through by itself once the account is open, or the other attempt has ended.
-	case b.Holders(to) == nil, b.awaitsReopening(item.Payee):
+	case b.Holders(to) == nil, b.awaitsReopening(creditor):
 		return protocol.UnknownAccount
 	case funded && b.stopped(item.Payer) && !b.Holds(item.Escrow):
 		return protocol.AccountFrozen
@@ -253,7 +254,7 @@ func (b *Book) retry(item *restore.Item) {
 		return
 	}
 	if b.retryDistrusted(item) || item.Cause == protocol.InsufficientFunds && b.Balance(item.Payer).Available < item.Waiting.Total() ||
-		item.Cause == protocol.PriceTooLow || item.Cause == protocol.KeyReused || needsWord(item.Cause) {
+		item.Cause == protocol.PriceTooLow || item.Cause == protocol.KeyReused || item.Cause == protocol.HolderChanged || needsWord(item.Cause) {
 		return // Only the operator can mend the others, and a busy account would have them tried in every entry.
 	}
 	switch refusal := b.executeAgain(item.Owner, item.Waiting, false); {

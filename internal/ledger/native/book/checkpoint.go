@@ -20,7 +20,9 @@ const (
 	floorKey     = 'f' // The horizon.
 	freezeKey    = 'g' // The name of an account that the operator has frozen: a byte of the protocol.Standing that its provider gives it.
 	historyKey   = 'h' // The rows of the era.History.
+	handoverKey  = 'j' // The name of an account that was closed while a member was waived: when it last was.
 	recoveredKey = 'k' // The recovery. With a cursor after it: some digests that were Recovered.
+	newcomerKey  = 'n' // The name of an account that was opened while the oldest keys were unproven: a byte of 1.
 	offerKey     = 'o' // The ID of a held escrow: its Offered.
 	basisKey     = 'r' // The basis, from roster.StrictBook on.
 	standingKey  = 's' // Name: a byte of protocol.Standing, unless that has never changed.
@@ -165,6 +167,11 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		return true
 	case freezeKey:
 		return b.loadFreeze(string(name), value)
+	case handoverKey:
+		return b.loadHandover(string(name), value)
+	case newcomerKey:
+		b.newcomers[string(name)] = true
+		return b.account(string(name)) != nil
 	case expulsionKey:
 		return b.loadExpulsion(string(name), value)
 	case barKey:

@@ -27,6 +27,7 @@ func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 		id, slot = m.On(b.ledger), Result{}
 	}
 	was := b.Balance(m.Account)
+	leavesPool := m.Act == protocol.CloseAccount && b.needsWitnesses() && b.poolOf(m.Account) != "" && !b.isPool(m.Account)
 	switch {
 	case slot != Result{}:
 		return slot
@@ -39,6 +40,7 @@ func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 		return Result{Refusal: protocol.UnknownAccount}
 	case holders.Owner != c.Caller:
 		return Result{Refusal: protocol.NotAuthorized}
+	case leavesPool:
 	case b.poolOf(m.Account) != "" || b.isPool(m.Account), m.Act == protocol.CloseAccount && m.Account == protocol.Fees:
 		return Result{Refusal: protocol.Unsupported}
 	case was.Standing == protocol.Closed && (m.Act == protocol.Freeze || m.Act == protocol.Unfreeze):
@@ -58,12 +60,15 @@ func (b *Book) administer(c *Command, m *protocol.Administer) Result {
 	case opening:
 		b.addAccount(m.Account, Holders{Owner: c.Caller})
 		b.adjust(m.Account, 0, 0)
+	case leavesPool:
+		b.noteHandover(m.Account)
 	case m.Act == protocol.Freeze && b.FrozenByOperator(m.Account):
 		b.setFreeze(m.Account, protocol.Frozen)
 	case m.Act == protocol.Freeze:
 		b.setStanding(m.Account, protocol.Frozen)
 	case m.Act == protocol.CloseAccount:
 		b.setStanding(m.Account, protocol.Closed)
+		b.noteHandover(m.Account)
 	case m.Act == protocol.Unfreeze, was.Standing == protocol.Closed:
 		b.setStanding(m.Account, protocol.Active)
 	}

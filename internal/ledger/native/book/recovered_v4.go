@@ -45,6 +45,17 @@ func (b *Book) LacksKeys() (forNow, forGood bool) {
 	return b.recovery.owed && len(b.recovered) > 0, b.recovery.after == protocol.Present
 }
 
+// noteNewcomer takes each account as it is opened.
+func (b *Book) noteNewcomer(name string) {
+	if _, forGood := b.LacksKeys(); b.needsWitnesses() && (b.recovery.owed || forGood) {
+		b.newcomers[name] = true
+		b.unsaved.provider = append(b.unsaved.provider, store.Pair{Key: append([]byte{newcomerKey}, name...), Value: []byte{1}})
+	}
+}
+
+// Newcomer reports whether an account is known to be younger than any key that an earlier release may have lost.
+func (b *Book) Newcomer(name string) bool { return b.newcomers[name] }
+
 // Used is the store's, with the digests that have been recovered.
 func (b *Book) Used(first protocol.EscrowID) uint64 {
 	return max(b.store.Used(first), b.recovered[[settled.DigestSize]byte(first[:])])

@@ -85,6 +85,9 @@ func (b *Book) reconcile(c *Command) protocol.Refusal {
 		if b.byProof() {
 			b.window.Release(m)
 		}
+		if b.needsWitnesses() {
+			b.window.WantStubs(m)
+		}
 		return b.window.Waive(m)
 	case *protocol.Prove:
 		return b.prove(m)
@@ -164,7 +167,7 @@ func (b *Book) comesLate(c *Command, m *protocol.Reinstate) bool {
 func blocks(r protocol.Refusal) bool {
 	return slices.Contains([]protocol.Refusal{
 		protocol.InsufficientFunds, protocol.PriceTooLow, protocol.UnknownAccount, protocol.KeyReused, protocol.AttemptOutOfOrder, protocol.Revoked,
-		protocol.AccountFrozen,
+		protocol.AccountFrozen, protocol.HolderChanged,
 	}, r)
 }
 
@@ -193,6 +196,8 @@ func (b *Book) holdAgain(owner protocol.PublicKey, m *protocol.Reinstate) protoc
 	switch refusal := b.soleAttempt(m.Slot); {
 	case refusal != protocol.OK:
 		return refusal
+	case b.changedHands(m):
+		return protocol.HolderChanged
 	case b.awaitsReopening(m.Payee):
 		return protocol.UnknownAccount
 	case m.Unvouched, m.Unconfirmed:
@@ -255,6 +260,8 @@ func (b *Book) executeAgain(owner protocol.PublicKey, m *protocol.Reinstate, des
 	switch refusal := b.soleAttempt(m.Slot); {
 	case refusal != protocol.OK:
 		return refusal
+	case b.changedHands(m):
+		return protocol.HolderChanged
 	case b.awaitsReopening(m.Payee):
 		return protocol.UnknownAccount
 	case m.Short > 0:

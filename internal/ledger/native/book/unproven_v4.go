@@ -9,7 +9,7 @@ import (
 
 // What an earlier release left is unproven until it is checked, or the operator vouches for it. This file takes the operator's word.
 
-// OldKeys is waived as a connector is, to end the search that Recovered describes. No member can have this name.
+// OldKeys is the name in a waiver that ends the search that Recovered describes. An earlier release may have logged one, and no leader takes another.
 const OldKeys = "(old keys)"
 
 // Earlier reports whether the book is as a release before roster.ByProof left it.

@@ -92,7 +92,7 @@ func (b *Book) chargePayer(listed *restore.Item) (cause protocol.Refusal, ordina
 		whole.Short = 0
 	}
 	cause = b.executeAgain(listed.Owner, &whole, metFreeze && listed.Other != "")
-	return cause, thawed && blocks(cause) || cause == protocol.KeyReused || cause == protocol.AttemptOutOfOrder
+	return cause, thawed && blocks(cause) || cause == protocol.KeyReused || cause == protocol.AttemptOutOfOrder || cause == protocol.HolderChanged
 }
 
 // keepsKey reports whether a break that is dismissed must still keep its key from paying. It may be

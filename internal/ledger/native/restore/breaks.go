@@ -187,7 +187,7 @@ func (l *List) HidesKeys(vacated func(*protocol.Break) bool) bool {
 // Vouched reports whether a break rests on the word of the ledger's own wallet. Any other member
 // can make one up with a receiver's help, and can even point to a true payout, so the operator must check each of those.
 func Vouched(b *protocol.Break, wallet string) bool {
-	return b.Kind == protocol.Blocked && b.By == wallet && !Distrusted(b)
+	return b.Kind == protocol.Blocked && b.By == wallet && !Distrusted(b) && b.Cause != protocol.HolderChanged
 }
 
 // Distrusted reports whether a Blocked break met the operator's freeze, or came after reconciling had ended. The operator must name it to settle it.

@@ -91,6 +91,16 @@ func (w *Window) Dates(t *protocol.Terms) protocol.Instant {
 	return min(max(w.Kept, t.Deadline.Add(-longestDeadline)), w.Began)
 }
 
+// Earliest is no later than any ledger's time when a payment was made.
+func Earliest(t *protocol.Terms) protocol.Instant {
+	return t.Deadline.Add(-longestDeadline - clockSlack)
+}
+
+// SinceFor is no later than any payment that a member may yet report.
+func (w *Window) SinceFor(member string) protocol.Instant {
+	return cmp.Or(w.progress(member).Since, w.First)
+}
+
 // Freezes reports whether an escrow waits for its payer's word, or the operator's. Before the restore it may have been
 // executed, or refunded with the hops before it, so neither its expiry nor its payee's claim can be let decide.
 func (w *Window) Freezes(e *protocol.Escrow) bool {
@@ -146,8 +156,28 @@ func (w *Window) Away(connector string) bool { return !w.Shut() && !w.progress(c
 
 // MayHideKeys reports whether a connector was waived and has not reported, unless the operator has taken that risk too.
 func (w *Window) MayHideKeys(connector string) bool {
+	return w.Silent(connector) && !w.progress(UnknownKeys).Excused
+}
+
+// Silent reports whether a connector was waived and has not reported.
+func (w *Window) Silent(connector string) bool {
 	p := w.progress(connector)
-	return p.Excused && !p.Heard && !w.progress(UnknownKeys).Excused
+	return p.Excused && !p.Heard
+}
+
+// StubsOf is the name under which a wallet reports that it has replayed its customers' receipts. With no wallet, it marks that they are wanted.
+func StubsOf(wallet string) string { return "(stubs) " + wallet }
+
+// WantStubs follows a waiver of UnknownKeys, which then holds only once the other ledgers' wallets have given theirs.
+func (w *Window) WantStubs(m *protocol.Waive) {
+	if w.Restored() && m.Era == w.Era && m.Connector == UnknownKeys && !w.Excused(UnknownKeys) {
+		w.change(StubsOf("")).Excused = true
+	}
+}
+
+// AwaitsStubs reports whether a wallet has yet to give them.
+func (w *Window) AwaitsStubs(wallet string) bool {
+	return w.Excused(StubsOf("")) && !w.Excused(StubsOf(wallet))
 }
 
 // Ask returns what to send a connector or the ledger's own wallet, or nil if it has finished. One that the ledger hears of late is asked too.
@@ -166,7 +196,7 @@ func (w *Window) AskWallet(wallet string) *protocol.Reconcile {
 	if !w.Restored() || p.Finished {
 		return nil
 	}
-	return &protocol.Reconcile{Era: w.Era, Since: cmp.Or(p.Since, w.First), Kept: w.Kept, Began: w.Began, Open: !w.Shut()}
+	return &protocol.Reconcile{Era: w.Era, Since: w.SinceFor(wallet), Kept: w.Kept, Began: w.Began, Open: !w.Shut()}
 }
 
 // Report takes a connector's word of how far it has come.
@@ -201,6 +231,14 @@ func (w *Window) Release(m *protocol.Waive) {
 
 // Waived reports whether the operator has given up waiting for a connector.
 func (w *Window) Waived(connector string) bool { return w.progress(waiverOf(connector)).Excused }
+
+// Impatient reports whether the operator has waived a member that has not finished.
+func (w *Window) Impatient() bool {
+	return slices.ContainsFunc(w.Connectors, func(p Progress) bool {
+		member, waiver := strings.CutPrefix(p.Name, waiverOf(""))
+		return waiver && p.Excused && w.Ask(member) != nil
+	})
+}
 
 // MayProve reports whether such a member may yet bring the proof of an escrow in doubt, and is still waited for.
 func (w *Window) MayProve(connector string) bool {

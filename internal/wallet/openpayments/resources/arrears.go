@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/openpayments/call"
@@ -109,11 +110,37 @@ func (s *Server) survey(ctx context.Context, restore records.Restore) error {
 			return err
 		}
 	}
+	if err := s.countDismissed(ctx, a.Dismissed); err != nil {
+		return err
+	}
 	if s.arrears.Store(&a); a.Anywhere || a.Unchecked || len(a.Accounts) > 0 {
 		return nil
 	}
 	restore.Open = false
 	return s.rows.Do(ctx, restore.Save)
+}
+
+// countDismissed takes each for paid, since its receiver has had it. One that still has its row stays as that says.
+func (s *Server) countDismissed(ctx context.Context, all []client.Payment) error {
+	for _, p := range all {
+		id := strings.TrimPrefix(p.Key, MemoPrefix)
+		if p.State = client.Paid; !paidByUs(&p) || paidUnrecorded(s.rows.Peek(), id) {
+			continue
+		}
+		recalled, err := s.recallOld(ctx, records.Payments, id)
+		if err != nil {
+			return err
+		}
+		if err := s.rows.Do(recalled, func(t *state.Tx) error {
+			if _, known := t.Get(records.Payments.Key(id)); !known {
+				s.countUnknown(t, &p)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // giveUpBills leaves an account's old bills in doubt for good, since it has had money that may have been for any of them.

@@ -37,18 +37,24 @@ type Orders interface {
 
 // A Checker answers restored ledgers for one wallet.
 type Checker struct {
+	// These two must be set before it is AskedForStubs.
+	Send          func(to string, m wire.Value)
+	EachHeldSince func(protocol.Instant, func(account string))
+
 	home    string
 	ledgers *ledgerclient.Set
 	orders  Orders
 	now     protocol.Instant
-	audits  map[string]*audit // By the restored ledger.
+	audits  map[string]*audit  // By the restored ledger.
+	errands map[string]*errand // Likewise.
 	eras    flow.Limit
+	tag     uint64
 }
 
 // New returns one for the wallet of a ledger.
 func New(home string, ledgers *ledgerclient.Set, orders Orders) *Checker {
 	return &Checker{
-		home: home, ledgers: ledgers, orders: orders, audits: map[string]*audit{},
+		home: home, ledgers: ledgers, orders: orders, audits: map[string]*audit{}, errands: map[string]*errand{},
 		eras: flow.Limit{PerSecond: 1, Burst: eraBurst * eraSeconds},
 	}
 }
