@@ -157,19 +157,22 @@ type Replay struct {
 	First *Slot
 	// Refunded says that the connector's hop was. The origin then ends the order again if its ledger has lost it, so that a repeat is not paid.
 	Refunded bool
+	// Prices asks the origin only for the connector's own that are in the stub.
+	Prices bool
 }
 
 func (m *Replay) Code(c *wire.Coder) {
-	c.Fields(&m.Tag, &m.Terms, &m.Stub, wire.Optional(&m.Proof), wire.Optional(&m.Charter), wire.Optional(&m.First), &m.Refunded)
+	c.Fields(&m.Tag, &m.Terms, &m.Stub, wire.Optional(&m.Proof), wire.Optional(&m.Charter), wire.Optional(&m.First), &m.Refunded, &m.Prices)
 }
 
 // Replayed says that the origin has done all that it can about a Replay, and that its ledger has committed that.
 type Replayed struct {
 	Tag    uint64
 	Unread bool // It could not open the stub.
+	Prices []TaggedPrice
 }
 
-func (m *Replayed) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Unread) }
+func (m *Replayed) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Unread, wire.List(&m.Prices)) }
 
 // Stuck tells an origin that a connector holds a universal escrow whose onward slot is closed, but may hide a lost hop.
 type Stuck struct {

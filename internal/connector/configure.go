@@ -79,7 +79,7 @@ func (c *Connector) relist() {
 }
 
 func (c *Connector) tellWatchers() {
-	c.pledged = c.prices.Pledge(c.now)
+	c.pledged, c.tagged = c.prices.Pledge(c.now), c.prices.Tags(c.now)
 	for _, wallet := range slices.Sorted(maps.Keys(c.watchers)) {
 		c.tellPrices(wallet)
 	}
@@ -90,7 +90,23 @@ func (c *Connector) tellPrices(wallet string) {
 	if pledge := c.prices.Pledge(c.now); pledge != nil {
 		c.out.Send(wallet, pledge)
 	}
+	if tags := c.prices.Tags(c.now); tags != nil {
+		c.out.Send(wallet, tags)
+	}
 	c.out.Send(wallet, c.prices.Offered())
+}
+
+func (c *Connector) renewTags() {
+	if len(c.watchers) == 0 {
+		return
+	}
+	if tags := c.prices.Tags(c.now); tags != nil && tags != c.tagged {
+		c.tagged = tags
+		for _, wallet := range slices.Sorted(maps.Keys(c.watchers)) {
+			c.out.Send(wallet, tags)
+		}
+	}
+	c.out.WakeAt(c.prices.TagsDue())
 }
 
 func (c *Connector) renewPledge() {

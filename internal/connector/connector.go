@@ -58,8 +58,9 @@ type Connector struct {
 	settings   *config.ConnectorSettings
 	prices     prices.Desk
 	watchers   map[string]bool
-	complained protocol.Instant // When we last told them of a crowded machine.
-	pledged    *protocol.Pledge // The latest that all of those have.
+	complained protocol.Instant    // When we last told them of a crowded machine.
+	pledged    *protocol.Pledge    // The latest that all of those have.
+	tagged     *protocol.PriceTags // Likewise.
 	charters   protocol.Chartered
 	retrusted  bool       // Our trust has changed, and no longer accepts some of those.
 	forged     flow.Limit // Of each wallet's or ledger's forged charters.
@@ -141,7 +142,8 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 func (c *Connector) hearWallet(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case *protocol.WatchListing:
-		c.watchers[from] = true
+		c.renewTags() // For the others, so that this one is not told twice.
+		c.watchers[from], c.tagged = true, c.prices.Tags(now)
 		c.tellPrices(from)
 		c.subscribe(from)
 		c.lines.meet(from, &c.out)
@@ -190,6 +192,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.announceRoom()
 	c.consents.Send(&c.out)
 	c.renewPledge()
+	c.renewTags()
 	c.prices.Save(now, &c.out)
 	c.out.WakeAt(c.prices.KeepTraces(now))
 	c.saveRecords()

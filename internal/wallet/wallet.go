@@ -155,7 +155,9 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 			w.asked(w.config.Network.Member(from).Ledger, m)
 		}
 	case *protocol.Replay:
-		if paid := m.Proof != nil && !m.Refunded && m.First == nil; w.config.Network.Is(from, config.Connector) || paid && w.config.Network.Is(from, config.Wallet) {
+		if m.Prices && w.config.Network.Is(from, config.Connector) {
+			w.out.Send(from, &protocol.Replayed{Tag: m.Tag, Prices: w.sender.Restores.Prices(from, &m.Terms, m.Stub)})
+		} else if paid := m.Proof != nil && !m.Refunded && m.First == nil; w.config.Network.Is(from, config.Connector) || paid && w.config.Network.Is(from, config.Wallet) {
 			w.replays.Take(now, from, m)
 		}
 	case *protocol.Replayed:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/workload"
@@ -66,11 +65,6 @@ func TestAReceiverThatWasToldPaidKeepsThePaymentThoughBothWalletsLoseTheirDisks(
 			t.Errorf("the receiver is told %v, and has got %d of 100", told, got)
 		}
 	})
-}
-
-func TestAConnectorPaysAgainThoughItsDiskAndBothItsLedgersLoseThePrice(t *testing.T) {
-	bugs.Open(t, 2990, bugs.Always)
-	wantPaidAtALostPrice(t, "BC", config.Pair{From: "B", To: "C", Fee: 9})
 }
 
 func TestAPaidPaymentWithinOneLedgerOutlastsARestoreAndTheLossOfItsWalletsDisk(t *testing.T) {

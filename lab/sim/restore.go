@@ -35,7 +35,7 @@ type disaster struct {
 	toldPaid     map[protocol.PaymentID]*order
 	toldRefunded map[protocol.PaymentID]bool
 	onceRefunded map[protocol.PaymentID]bool // A ledger has shown a universal hop of it as refunded, which a restore may since have lost.
-	// waived says that an operator has opened a ledger without some connector. A repeat may then pay again, at the suspense account's cost.
+	// waived says that an operator has opened a ledger without some connector. A final answer may then turn into paid.
 	waived bool
 	gone   *machine // A connector that never comes back, and so keeps what it was paid.
 

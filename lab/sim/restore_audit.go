@@ -362,9 +362,9 @@ func (d *disaster) checkAnswers(b *books) {
 		switch paid := o.answer.State == client.Paid; {
 		case len(charged) > 1, paid != (len(charged) == 1), paid && charged[0].Terms.ID().String() != o.answer.ID:
 			d.breach("an answer is the ledger's", "%s is said to be %s, and %d of its slots have executed", o.Key, o.answer.State, len(charged))
-		case d.waived:
 		case len(survivors) > 1:
 			d.breach("an order is paid once", "%s is paid as each of %v", o.Key, survivors)
+		case d.waived:
 		case len(survivors) == 1 && (!paid || o.answer.ID != survivors[0]):
 			d.breach("a repeated key gets its first receipt", "%s was paid as %.8s, and is now %s as %.8s", o.Key, survivors[0], o.answer.State, o.answer.ID)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/prices"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -29,8 +30,43 @@ func TestAConnectorPaysAgainOnAPairThatWasLostWithItsDisk(t *testing.T) {
 	wantPaidAtALostPrice(t, "C", config.Pair{From: "C", To: "B"})
 }
 
-func TestAPayoutIsListedAndPaidOnceIfEveryCopyOfItsPriceIsLost(t *testing.T) {
-	loseAPrice(t, "BC", config.Pair{From: "B", To: "C", Fee: 9}, listedAndPaidOnce)
+func TestAConnectorPaysAgainThoughItsDiskAndBothItsLedgersLoseThePrice(t *testing.T) {
+	wantPaidAtALostPrice(t, "BC", config.Pair{From: "B", To: "C", Fee: 9})
+	wantPaidAtALostPrice(t, "BC", config.Pair{From: "C", To: "B"})
+}
+
+// Only the last hop is left, so its origin writes the stub again from what it reads there.
+func TestTheFirstConnectorPaysAgainThoughItsDiskAndBothItsLedgersLoseThePrice(t *testing.T) {
+	loseAPrice(t, "c0", "AB", config.Pair{From: "A", To: "B", Fee: 9}, nil, paidOnce)
+}
+
+func TestAPayoutIsListedAndPaidOnceIfItsOriginShowsNoPriceOfItsConnectors(t *testing.T) {
+	for _, spoil := range []func(*protocol.TaggedPrice){
+		func(p *protocol.TaggedPrice) { *p = protocol.TaggedPrice{} },
+		func(p *protocol.TaggedPrice) { p.Pair.Fee-- },
+		func(p *protocol.TaggedPrice) { p.Tag[0]++ },
+	} {
+		lie := func(_ *machine, e node.Envelope) {
+			if m, ok := e.Message.(*protocol.Replayed); ok && len(m.Prices) > 0 {
+				spoil(&m.Prices[0])
+			}
+		}
+		loseAPrice(t, "c1", "BC", config.Pair{From: "B", To: "C", Fee: 9}, lie, listedAndPaidOnce)
+	}
+}
+
+func TestTheTagOfAPriceFromBeforeTheLostWindowBuysNothing(t *testing.T) {
+	d, pair := new(prices.Desk), protocol.Pair{From: "B", To: "C", Num: 1, Den: 1, Fee: 2}
+	rehearse(t, func(run *disaster) {
+		c := run.named["c1"].config
+		d.Adopt(run.now, c, &protocol.Listing{Issued: run.now, Pairs: []protocol.Pair{pair}}, func(string) protocol.Bounds { return protocol.Bounds{} })
+		tags, in, out := d.Tags(run.now).Prices, protocol.Hop{Ledger: "B", Amount: 102}, protocol.Hop{Ledger: "C", Amount: 100}
+		for later, want := range map[time.Duration]protocol.Amount{0: 100, 10 * time.Minute: 0} {
+			if got := d.Tagged(tags, in, out, run.now.Add(later), run.now.Add(later+time.Hour)); got != want {
+				t.Errorf("in a window that begins %v later, it buys %d", later, got)
+			}
+		}
+	})
 }
 
 // listedAndPaidOnce expects a payout whose price is in doubt to be a break, which the audit has had the operator settle.
@@ -45,15 +81,16 @@ func listedAndPaidOnce(t *testing.T, counts map[string]int, answers []client.Pay
 }
 
 func wantPaidAtALostPrice(t *testing.T, lost string, next config.Pair) {
-	loseAPrice(t, lost, next, paidOnce)
+	loseAPrice(t, "c1", lost, next, nil, paidOnce)
 }
 
-func loseAPrice(t *testing.T, lost string, next config.Pair, want func(*testing.T, map[string]int, []client.Payment)) {
+func loseAPrice(t *testing.T, connector, lost string, next config.Pair, listener func(*machine, node.Envelope), want func(*testing.T, map[string]int, []client.Payment)) {
 	for _, mode := range bothModes {
 		var run *disaster
 		counts := rehearse(t, func(d *disaster) {
 			d.send(time.Second, mode, workload.Accept, 20*time.Second)
-			d.at(3*time.Second, func() { startEmptyWith(d.named["c1"], next) })
+			d.listener = listener
+			d.at(3*time.Second, func() { startEmptyWith(d.named[connector], next) })
 			for _, id := range lost {
 				d.lose(string(id), 0, 5*time.Second, time.Second)
 			}

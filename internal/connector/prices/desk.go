@@ -36,6 +36,7 @@ type Desk struct {
 	last     config.Rates
 	saved    saved
 	pledging pledging
+	tagging  tagging
 	tracers  []*tracer
 
 	promises   map[direction][]promise

@@ -101,6 +101,9 @@ func (r *Reconciler) Step(now protocol.Instant, from string, input any) {
 				if sent.hop != nil {
 					sent.hop.unread = m.Unread
 				}
+				if sent.prices != nil {
+					*sent.prices = m.Prices
+				}
 				a.replayed(m.Tag)
 			}
 		}
@@ -402,7 +405,8 @@ type replay struct {
 	to       string
 	sent     protocol.Instant
 	answered func()
-	hop      *hop // If its origin is the restored ledger's wallet.
+	hop      *hop                    // If its origin is the restored ledger's wallet.
+	prices   *[]protocol.TaggedPrice // Where those go, if it asks for them.
 }
 
 func (a *audit) wallet() string { return a.config.Network.Ledger(a.ledger).Wallet }
@@ -416,7 +420,7 @@ func (a *audit) replay(origin string, m *protocol.Replay, done func()) {
 		done()
 		return
 	}
-	a.replays[m.Tag] = &replay{m, origin, a.now, a.await(origin, done), nil}
+	a.replays[m.Tag] = &replay{m, origin, a.now, a.await(origin, done), nil, nil}
 }
 
 func (a *audit) repeatReplays() {

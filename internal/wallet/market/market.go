@@ -106,6 +106,8 @@ func (m *Market) Step(p *Peer, input any) {
 		m.limited(p, msg)
 	case *protocol.Pledge:
 		p.pledged(msg)
+	case *protocol.PriceTags:
+		p.tagged(msg)
 	case *protocol.Listing:
 		m.listed(p, msg)
 	case *protocol.Echo:

@@ -11,9 +11,10 @@ import (
 // An outlook is what we know of whether a peer would agree to a payment that it was not asked about.
 // A no that comes after money was locked costs a bar, a verdict and a refund, so we want to be fairly sure.
 type outlook struct {
-	accounts   []*account       // A connector's. It has few.
-	pledge     protocol.Pledge  // The one that came with the listing that we have read,
-	nextPledge protocol.Pledge  // and the latest.
+	accounts   []*account      // A connector's. It has few.
+	pledge     protocol.Pledge // The one that came with the listing that we have read,
+	nextPledge protocol.Pledge // and the latest.
+	tags       []protocol.TaggedPrice
 	limits     *heardLimits     // Those of its listing, unless that is hearsay,
 	nextLimits *heardLimits     // and those whose listing is yet to come.
 	doubted    protocol.Instant // Until then we ask it first,

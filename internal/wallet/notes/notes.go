@@ -33,6 +33,7 @@ type Note struct {
 	MaxLock  time.Duration
 	Nonce    protocol.Hash // Zeros at its end take no space.
 	Hops     []protocol.Hop
+	Prices   []byte         // Each connector's protocol.TaggedPrice, if there are several.
 	Early    uint8          // A bit for each hop whose payee is asked to lock early.
 	Locked   bool           // A Lock has left, or may have, so the order cannot be called refused.
 	Grant    protocol.Grant // Of the receiver's key, for the receipt. Its firm may drop it from the directory.

@@ -2,6 +2,7 @@ package notes
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -48,6 +49,9 @@ const (
 	locked
 	earlyShift = 8
 )
+
+// pricesMark begins a note's extras if its prices come first. No version is zero. A stub has them at its end instead.
+const pricesMark = 0
 
 var modes = [...]client.Mode{"", client.Auto, client.Atomic, client.Universal}
 
@@ -112,6 +116,9 @@ func (p *packed) pack(n *Note, stub bool) {
 		OwnDeadline: o.Deadline, OwnLock: o.MaxLock, MaxLock: n.MaxLock, Extras: extrasOf(n, stub),
 		Key: append(p.Key[:0], o.Key...), Nonce: appendTrimmed(p.Nonce[:0], n.Nonce[:]), Hops: append(p.Hops[:0], n.Hops...),
 	}
+	if len(n.Prices) > 0 && len(n.Hops) > 0 && !stub {
+		p.Extras = slices.Concat(binary.AppendUvarint([]byte{pricesMark}, uint64(len(n.Prices))), n.Prices, p.Extras)
+	}
 	if uuid, ok := protocol.ParseUUID(o.Key); ok {
 		p.Flags, p.Key = p.Flags|uuidKey, append(p.Key[:0], uuid[:]...)
 	}
@@ -166,6 +173,13 @@ func (p *packed) unpack(n *Note) error {
 	}
 	for i := 0; i < len(n.Hops) && has(relative); i++ {
 		n.Hops[i].Expiry += n.Deadline
+	}
+	if len(p.Extras) > 0 && p.Extras[0] == pricesMark {
+		c := stubCoder{data: p.Extras[1:], reads: true}
+		if c.bytes(&n.Prices, false); c.bad {
+			return wire.ErrMalformed
+		}
+		return n.readExtras(c.data)
 	}
 	return n.readExtras(p.Extras)
 }

@@ -40,7 +40,9 @@ func (w *Writer) Stub(attempt int, n *Note) (sealed, grant []byte) {
 		shape |= halfNonce
 	}
 	c := stubCoder{data: append(w.buf[:0], stubVersion)}
-	c.all(shape, &attempt, p)
+	if c.all(shape, &attempt, p); protocol.TagSize+len(c.data)+len(n.Prices)+MaxGrantEnd <= protocol.MaxStub { // The key matters more.
+		c.data = append(c.data, n.Prices...)
+	}
 	w.buf = append(binary.AppendVarint(binary.AppendVarint(c.data, int64(n.Grant.From)), int64(n.Grant.Until)), n.Grant.Signature[:]...)
 	return w.buf[:len(c.data)], w.buf[len(c.data):]
 }
@@ -51,6 +53,7 @@ const MaxGrantEnd = 2*binary.MaxVarintLen64 + len(protocol.Signature{})
 // ReadStub decodes those two for a payment with some terms. Of the grant it has only the times and the signature.
 func ReadStub(sealed, grant []byte, terms *protocol.Terms) (attempt int, n *Note, err error) {
 	var s packedStub
+	var prices []byte
 	end := len(grant) - len(protocol.Signature{})
 	if len(sealed) > 0 && sealed[0] == stubVersion && end > 0 {
 		c := stubCoder{data: sealed[1:], reads: true}
@@ -58,13 +61,14 @@ func ReadStub(sealed, grant []byte, terms *protocol.Terms) (attempt int, n *Note
 		times := bytes.NewReader(grant[:end])
 		from, _ := binary.ReadVarint(times)
 		until, unread := binary.ReadVarint(times)
-		if s.From, s.Until = protocol.Instant(from), protocol.Instant(until); c.bad || len(c.data) > 0 || unread != nil {
+		if s.From, s.Until = protocol.Instant(from), protocol.Instant(until); c.bad || len(c.data) > 0 && len(s.Attempt.Hops) < 3 || unread != nil {
 			return 0, nil, wire.ErrMalformed
 		}
+		prices = append(prices, c.data...)
 	} else if err := wire.Decode(sealed, &s); err != nil {
 		return 0, nil, err
 	}
-	n = &Note{Mode: terms.Mode, Deadline: terms.Deadline, Grant: protocol.Grant{From: s.From, Until: s.Until}}
+	n = &Note{Prices: prices, Mode: terms.Mode, Deadline: terms.Deadline, Grant: protocol.Grant{From: s.From, Until: s.Until}}
 	copy(n.Grant.Signature[:], grant[max(end, 0):])
 	return s.Number, n, s.Attempt.unpack(n)
 }

@@ -31,6 +31,9 @@ func (l *sealing) init(scribe *letters.Scribe) {
 }
 
 func (s *Sender) seal(p *payment, terms *protocol.Terms) {
+	if p.Prices = nil; len(p.Dealt().Sealed)+len(p.Dealt().Pledged) < protocol.MaxNote/2 { // Otherwise its note may have no room for them.
+		p.Prices = s.market.TaggedPrices(p.Hops)
+	}
 	request := &preparation{sender: s, ticket: p.ticket()}
 	s.sealing.unsealed = append(s.sealing.unsealed, request)
 	s.sealing.belt.Put(&draft{s.now, p.note, p.slot, *terms, request})

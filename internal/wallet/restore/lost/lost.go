@@ -162,6 +162,14 @@ func (j *Judge) Rebuild(terms *protocol.Terms, sealed []byte) (*protocol.Reinsta
 	return first, n.Hops
 }
 
+// Prices returns a connector's tagged ones from a stub.
+func (j *Judge) Prices(connector string, terms *protocol.Terms, sealed []byte) []protocol.TaggedPrice {
+	if _, n, _ := j.Scribe.OpenStub(terms, sealed); n != nil {
+		return protocol.ReadTaggedPrices(n.Prices, n.Hops, connector)
+	}
+	return nil
+}
+
 // RouteOf implements replay.Origin.
 func (j *Judge) RouteOf(first *protocol.Escrow) []protocol.Hop {
 	if n := slots.Note(first); n != nil && j.Knows(n.Hops) {
