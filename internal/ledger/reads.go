@@ -159,7 +159,7 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 			return nil, refusal
 		}
 		e := in.one(l.book.LatestKept(m))
-		if m.Sure && (e == nil && l.book.Window().Shut() || (l.book.Breaks().Blocks(m.Payer, m.Key) || l.doubtsKey(m.Time) && (e == nil || e.State == protocol.Refunded)) && (e == nil || e.State != protocol.Executed)) {
+		if m.Sure && (e == nil && l.book.Window().Shut() || (l.book.Breaks().Blocks(m.Payer, m.Key) || l.doubtsSlot(protocol.Slot{Payer: m.Payer, Key: m.Key, Time: m.Time}) && (e == nil || e.State == protocol.Refunded)) && (e == nil || e.State != protocol.Executed)) {
 			return nil, protocol.Unavailable
 		}
 		if e != nil {

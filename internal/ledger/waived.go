@@ -37,6 +37,11 @@ func (r *Replica) doubtsKey(keyTime protocol.Instant) bool {
 	return slices.ContainsFunc(r.reporters(), w.Silent) && !r.keysFound()
 }
 
+// doubtsSlot also knows the keys of payments that had no stub, as far as their connectors do.
+func (r *Replica) doubtsSlot(s protocol.Slot) bool {
+	return r.doubtsKey(s.Time) || r.book.Breaks().PaidOut(r.ledger.ID, s, func(id protocol.EscrowID) bool { return r.book.Escrow(id, false) == nil })
+}
+
 // keysFound reports whether every key that has reached a receiver has been brought back without the connectors.
 func (r *Replica) keysFound() bool {
 	return r.book.Window().Excused(restore.UnknownKeys) && len(r.withStubs()) == 0
@@ -68,7 +73,7 @@ func (l *leader) doubtsOrder(c *caller, command wire.Value) bool {
 		return l.book.Escrow(m.On(l.ledger.ID), false) == nil
 	}
 	slot := orderSlot(c, command)
-	return slot != nil && l.doubtsKey(slot.Time) && l.book.Escrow(slot.On(l.ledger.ID), false) == nil
+	return slot != nil && l.doubtsSlot(*slot) && l.book.Escrow(slot.On(l.ledger.ID), false) == nil
 }
 
 // orderSlot is nil unless a command is the wallet's, and prepares or ends a customer's order.

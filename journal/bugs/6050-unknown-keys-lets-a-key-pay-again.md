@@ -21,6 +21,10 @@ A wallet reports only when nothing more can arrive: no offer from before the res
 | Delete the flag, and refuse keys with no time for good | One dead connector would end payrolls and Open Payments at that ledger. |
 | Save each key with a witness before answering | A round trip for every order, and the last hop is such a witness already. |
 
+Our first try went on waiting for a connector that had reported to the receiver's ledger and was then waived. The simulator found that in 2 runs of 700.
+
+**Tests that changed.** The simulator's audit no longer excuses a second payment after a waiver. `TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOnce` wanted the sender uncharged, and now wants it charged once.
+
 **Cost.** Old keys wait for every wallet in the directory, and for offers from before the restore to end, which can take an hour. They wait for the connector itself if a payment has no readable stub, or if two connectors are away from a receiver's ledger that was restored too.
 
 **What is left.** A receiver's wallet that lies, in league with the absent connector, can have its customer paid twice. That is the hidden payment of [2408](2408-a-hop-expires-during-a-restore.md). The same flag also opens a ledger that lists `untraced` payments, which is [7940](7940-an-untraced-payment-pays-again.md).

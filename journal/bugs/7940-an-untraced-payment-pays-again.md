@@ -2,13 +2,17 @@
 
 - State: open
 - Class: A
-- Takes: a restore that loses a payment with no readable stub, and `relay ledger waive --unknown-keys`
+- Takes: a restore that loses two hops of a payment with no readable stub, and `relay ledger waive --unknown-keys`
 - Found by: a review (K5)
-- Tests: `TestAKeyPaysOnceThoughTheOperatorOpensWithAnUntracedPayment`
+- Tests: `TestAKeyPaysOnceThoughTheOperatorOpensWithAnUntracedPayment`, `TestAKeyWithNoStubStaysUnavailableThoughTheOperatorOpensItsLedger`
 
 **How it shows.** This is what [6050](6050-unknown-keys-lets-a-key-pay-again.md) left. A payment has no stub if it is from before release 4.0, or if its order is too long for one. A stub cannot be read if the wallet has lost its keys. The ledger lists such a payment by its ID, and stays shut. After the waiver its order is repeated, and the receiver has 200 for an order of 100.
 The same holds for a bank's postings, if the backup is from before format 4.3.
 
-**Cause.** Only the lost first hop and the stub name the key. Every other hop has a digest of the slot, which the ledger could match only if it were told the connector's incoming escrow.
+**Cause.** Only the lost first hop and the stub name the key. The first connector's note has the ID of that slot, and no later hop has even that.
 
-**What to try.** An `unpaid` break has that escrow's ID, so the ledger could hold that slot for good, as it holds a dismissed hop's key. That leaves the payments whose second hop is lost too. To refuse every key with no time for good would end those, and payrolls and Open Payments with them. Neither has been built.
+**What is fixed.** That connector lists an `unpaid` break with the ID. While the slot is empty, the ledger now answers `unavailable` for its key, whatever the operator has waived or settled. So the second hop, or its note, must be lost too.
+
+**Cost.** Sixteen hashes for each order of an account that such a break names. If one names no account, since its connector locked early, that goes for every account.
+
+**What to try.** Let no order go without a stub: a short one with just the account and the key's digest would always fit. That leaves lost keys and the payments of earlier releases. To refuse every key with no time for good would end those too, and payrolls and Open Payments with them. Neither has been built.

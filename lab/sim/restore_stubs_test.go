@@ -46,3 +46,27 @@ func TestAKeyPaysOnceThoughTheOperatorWaivesUnknownKeys(t *testing.T) {
 		}
 	}
 }
+
+// The connector's note names the lost slot, though nothing names the order.
+func TestAKeyWithNoStubStaysUnavailableThoughTheOperatorOpensItsLedger(t *testing.T) {
+	for _, mode := range bothModes {
+		attack(t, func(d *disaster) {
+			d.leaveOutStubs(true)
+			o := d.send(time.Second, mode, workload.Accept, 5*time.Minute)
+			d.lose("A", 0, 6*time.Second, time.Second)
+			d.waiveKeys("A", 10*time.Second)
+			d.runUntil(d.now.Add(time.Minute))
+			o.answer = nil
+			d.order(o)
+			fresh := d.send(time.Second, mode, workload.Accept, time.Minute)
+			fresh.Receiver = "C:2"
+			d.runUntil(d.now.Add(time.Minute))
+			if got := d.available("C", "1") - customerBalance; got != 100 || o.answer != nil && o.answer.State.Final() {
+				t.Errorf("in %s mode an order of 100 has paid its receiver %d, and is told %+v", mode, got, o.answer)
+			}
+			if fresh.answer == nil || fresh.answer.State != client.Paid {
+				t.Errorf("in %s mode a new order is told %+v", mode, fresh.answer)
+			}
+		})
+	}
+}

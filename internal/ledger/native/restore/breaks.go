@@ -48,6 +48,7 @@ type List struct {
 	byAccount map[string][]*Item // Those that are waiting, under each account whose change may free them, in order of ID.
 	byKey     map[payerKey]int   // Counts those too.
 	owed      map[string]int     // Counts the open ones, by payee.
+	unpaid    map[string]int     // Counts the Unpaid ones, by payer.
 	reported  map[string]int
 	heldKeys  int
 	unsaved   map[protocol.Hash]bool
@@ -66,7 +67,7 @@ type payerKey struct {
 func NewList() *List {
 	return &List{
 		byID: map[protocol.Hash]*Item{}, byEscrow: map[protocol.EscrowID][]*Item{}, byAccount: map[string][]*Item{},
-		byKey: map[payerKey]int{}, owed: map[string]int{}, reported: map[string]int{}, unsaved: map[protocol.Hash]bool{},
+		byKey: map[payerKey]int{}, owed: map[string]int{}, unpaid: map[string]int{}, reported: map[string]int{}, unsaved: map[protocol.Hash]bool{},
 	}
 }
 
@@ -129,6 +130,11 @@ func (l *List) count(item *Item, n int) {
 			delete(l.owed, item.Payee)
 		}
 	}
+	if item.Kind == protocol.Unpaid {
+		if l.unpaid[item.Payer] += n; l.unpaid[item.Payer] == 0 {
+			delete(l.unpaid, item.Payer)
+		}
+	}
 	if item.HoldsKey() {
 		l.heldKeys += n
 	}
@@ -163,6 +169,20 @@ func (l *List) MayPay(account string) bool { return l.owed[account] > 0 }
 // Blocks reports whether a payment under a payer's key is waiting to be put back.
 func (l *List) Blocks(payer string, key protocol.Hash) bool {
 	return len(l.byKey) > 0 && l.byKey[payerKey{payer, key}] > 0
+}
+
+// PaidOut reports whether a connector has said that it paid onward for some attempt under a slot's key, and that slot is still empty.
+// It knows only the escrow's ID, and no payer if it locked early. The operator's closing of the break changes nothing.
+func (l *List) PaidOut(ledger string, s protocol.Slot, empty func(protocol.EscrowID) bool) bool {
+	if l.unpaid[s.Payer]+l.unpaid[""] == 0 {
+		return false
+	}
+	for s.Attempt = range protocol.MaxAttempts {
+		if slices.ContainsFunc(l.byEscrow[s.On(ledger)], func(i *Item) bool { return i.Kind == protocol.Unpaid && empty(i.Escrow) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // UnknownKeys stands among the members that a shut ledger awaits while its list HidesKeys, and is waived as they are. No member can have this name.

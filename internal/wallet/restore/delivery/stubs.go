@@ -73,14 +73,20 @@ func (e *errand) begin() {
 		if !ok {
 			return
 		}
-		// If our ledger has lost a last hop too, its connector has the hop before. Between two that are away, nobody else can read that.
-		away := slices.DeleteFunc(slices.Clone(own.Away), func(name string) bool { return name == e.ledgers.Of(e.home).Ledger.Wallet })
-		waits := own.Began.Add(customer.MaxDeadline) >= e.ask.Since && (!own.Open || len(own.Unfinished) > len(own.Away) || len(away) > 1)
+		waits := own.Began.Add(customer.MaxDeadline) >= e.ask.Since && e.mayGetBack(own)
 		e.EachHeldSince(e.ask.Began.Add(slack), func(string) { waits = true })
 		if !waits {
 			e.next, e.read, e.unproven = protocol.Present, false, false
 		}
 	})
+}
+
+// mayGetBack reports whether our own ledger may have lost a last hop of which the restored one has not heard.
+// If one connector is gone, whoever paid it has the hop before. Between two, nobody else can read that.
+func (e *errand) mayGetBack(own *protocol.Breaks) bool {
+	connectors := slices.DeleteFunc(slices.Clone(own.Unfinished), func(name string) bool { return name == e.ledgers.Of(e.home).Ledger.Wallet })
+	awaited := func(name string) bool { return !slices.Contains(own.Away, name) && !slices.Contains(own.Waived, name) }
+	return !own.Open || len(connectors) > 1 || slices.ContainsFunc(connectors, awaited)
 }
 
 // proceed reads another page, or ends the pass, once the last has been answered.
