@@ -35,4 +35,6 @@ A pooled account has no balance on the ledger. Its core is the book of record, a
 
 **What to try.** The argument assumes that only the ledger records a closing. Save each closing with an outside witness before it is answered, or hold the payments that are put back until the provider has apportioned them.
 
+A payment that is found only after the repeated closing now goes to the provider, and [never to the next holder](6040-a-late-break-pays-the-next-holder.md). A witness for closings would be one more copy, which [only moves the boundary](6010-a-restore-loses-what-only-its-ledger-had.md#why-no-fix-ends-it).
+
 **The tests.** In the marked test the next holder has paid its rent, and its history is empty. The unmarked tests pass, and keep the harm from growing.

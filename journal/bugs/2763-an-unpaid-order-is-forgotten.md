@@ -28,6 +28,6 @@ Take two histories, in which a client did and did not send the order in the lost
 
 ## What is left to do
 
-**What to try.** The argument assumes that only the ledger records a refusal. Save each final refusal with an outside witness. A smaller step is to refuse keys whose time is in the lost window.
+**What to try.** The argument assumes that only the ledger records a refusal. A witness for each refusal is one more copy, and [only moves the boundary](6010-a-restore-loses-what-only-its-ledger-had.md#why-no-fix-ends-it). The rule that ended [6050](6050-unknown-keys-lets-a-key-pay-again.md) does not reach it: that doubt ends because the receiver has a record, and a refused order has no receiver who heard of it. A smaller step, which has not been built, is to refuse keys whose time is in the lost window.
 
 **The tests.** In the marked test an order is told `refused`, and then `paid`. The unmarked tests pass, and keep the harm from growing.
