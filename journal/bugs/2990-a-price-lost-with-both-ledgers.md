@@ -23,7 +23,7 @@ Only a route with two connectors or more has tags. With one, no hop outlasts bot
 | A copy of each trace on the origin's ledger or disk | No bytes for a payment, but the origin's ledger may be one of the two. |
 | Signed listings, which wallets have already | A listing does not say when it ended, so one of last year would buy as well. |
 
-**Cost.** A stub and a first hop's note grow by 9 bytes for each connector at a rate of one to one, and by a few more at other rates. Routes with one connector pay nothing. In a network of three ledgers or more, a connector sends its watchers one more message with each listing, and one every ten minutes.
+**Cost.** A stub and a first hop's note grow by 9 bytes for each connector at a rate of one to one, and by a few more at other rates. In `lab/cost`'s workload that is 5% more bytes sent: the ledgers' rose from 12,309 to 12,931 for an atomic payment, and from 12,082 to 12,653 for a universal one. The wallets make 3 more allocations. Routes with one connector pay nothing. In a network of three ledgers or more, a connector sends its watchers one more message with each listing, and one every ten minutes.
 In this one case, a cheat can buy at a price that was raised up to ten minutes before the backup. It could already buy at any price of the lost window.
 
 **What is left.** The payout is still listed, and paid once when it is settled, if its origin is down or withholds the tag, if its order leaves no room in the stub, or if the tag's key has been revoked ([3073](3073-a-revocation-voids-the-traces.md)).

@@ -109,7 +109,8 @@ func (e *errand) readPage() {
 	e.step(&protocol.History{From: e.next, Backward: true, Limit: customer.PageSize, Since: e.ask.Since}, func(r *protocol.Reply) {
 		page, ok := r.Body.(*protocol.Page)
 		if !ok {
-			e.next = 0
+			slog.Error("our ledger cannot show what our customers have received, so a restored ledger keeps old keys in doubt", "ledger", e.ledger, "refusal", r.Refusal)
+			e.read, e.unproven = true, true
 			return
 		}
 		e.next, e.read = max(page.Next, 1), !page.More
@@ -119,7 +120,8 @@ func (e *errand) readPage() {
 				e.read = true
 				break
 			}
-			if last.State == protocol.Executed && last.Route.Origin == e.origin && last.PreparedAt <= e.ask.Began.Add(slack) && ledgerclient.MayDateFrom(last, e.ask.Since) {
+			if theirs := e.origin != "" && last.Route.Origin == e.origin; theirs && last.State == protocol.Executed &&
+				last.PreparedAt <= e.ask.Began.Add(slack) && ledgerclient.MayDateFrom(last, e.ask.Since) {
 				e.replay(last)
 			}
 		}
