@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a restore, a waiver of the sender's wallet, and a change of holder before that wallet is back
 - Found by: a review (K4)
-- Tests: `TestABreakDoesNotPayTheHolderThatCameAfterAWaiver`
+- Tests: `TestABreakDoesNotPayTheHolderThatCameAfterAWaiver`, `TestALateHopNeitherPaysNorChargesAnAccountsNextHolder`
 
 **How it showed.** This is what [bug 3802](3802-a-break-is-listed-after-the-closing.md) left. In the test a restore loses a payment of 70 to a pooled account, and its connector stays away. The operator waives that connector, its unknown keys and the sender's wallet, and the account changes hands.
 That wallet then returns and lists the break. To settle it pays the next holder the 70.

@@ -1,0 +1,46 @@
+package book
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/relay/internal/ledger/native/restore"
+	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/protocol"
+)
+
+func TestALateHopNeitherPaysNorChargesAnAccountsNextHolder(t *testing.T) {
+	r := newRuin(t)
+	r.Revise(roster.KeptLog)
+	administer := func(key, account string, act protocol.Act) {
+		r.want(protocol.OK, walletKey, &protocol.Administer{Slot: protocol.SlotOf(protocol.Float, key), Account: account, Act: act})
+	}
+	administer("float", protocol.Float, protocol.OpenAccount)
+	r.issue("capital", "C", 50)
+	r.restore()
+	r.want(protocol.OK, operatorKey, &protocol.Waive{Era: r.window.Era, Connector: "C"})
+	r.want(protocol.OK, protocol.PublicKey{}, &protocol.Conclude{Era: r.window.Era})
+	for _, account := range []string{"1", "2"} {
+		r.want(protocol.OK, walletKey, &protocol.Transfer{Slot: protocol.SlotOf(account, "all"), Payee: "0", Amount: 100})
+		administer("close "+account, account, protocol.CloseAccount)
+		administer("reopen "+account, account, protocol.OpenAccount)
+		r.issue("deposit "+account, account, 40)
+	}
+	paid, received, other := lostHop("rent", 0, 30), lostPayout("gift", 20), lostPayout("wage", 5)
+	other.Payee = "0"
+	for range 2 {
+		r.want(protocol.HolderChanged, walletKey, paid)
+		r.want(protocol.HolderChanged, connectorKey, received)
+		r.want(protocol.OK, connectorKey, other)
+		if restore.Vouched(&r.breaks.Get(breakOf(paid)).Break, paid.By) {
+			t.Error("--all would settle it")
+		}
+		for _, m := range []*protocol.Reinstate{paid, received} {
+			r.want(protocol.OK, operatorKey, &protocol.Settle{Break: breakOf(m)})
+		}
+		r.has("40 75 950 0")
+		if got := fmt.Sprint(r.Balance("2").Available, r.Balance(protocol.Float).Available); got != "40 20" {
+			t.Errorf("the payee's next holder and the provider have %s", got)
+		}
+	}
+}
