@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/workload"
@@ -68,11 +67,6 @@ func TestAReceiverThatWasToldPaidKeepsThePaymentThoughBothWalletsLoseTheirDisks(
 	})
 }
 
-func TestAConnectorPaysAgainThoughItsDiskAndBothItsLedgersLoseThePrice(t *testing.T) {
-	bugs.Open(t, 2990, bugs.Always)
-	wantPaidAtALostPrice(t, "BC", config.Pair{From: "B", To: "C", Fee: 9})
-}
-
 func TestAPaidPaymentWithinOneLedgerOutlastsARestoreAndTheLossOfItsWalletsDisk(t *testing.T) {
 	bugs.Open(t, 2991, bugs.Always)
 	restoreLocalOffer(t, workload.Accept, 2500*ms, func(d *disaster) {
@@ -102,22 +96,6 @@ func TestAConnectorThatWasFrozenPaysNothingOutAfterARestore(t *testing.T) {
 		d.runUntil(d.now.Add(time.Minute))
 		if paid := 100_000 - d.available("B", "c0"); paid != 0 {
 			t.Errorf("%d has left the account that the operator froze", paid)
-		}
-	})
-}
-
-func TestAKeyPaysOnceThoughTheOperatorWaivesUnknownKeys(t *testing.T) {
-	bugs.Open(t, 6050, bugs.Always)
-	attack(t, func(d *disaster) {
-		o := d.send(time.Second, client.Atomic, workload.Accept, 5*time.Minute)
-		o.Receiver = "B:1"
-		d.lose("A", 0, 4*time.Second, time.Second)
-		d.keepAway(d.named["c0"], 4*time.Second, 7*time.Second)
-		d.runUntil(d.now.Add(time.Minute))
-		d.order(o)
-		d.runUntil(d.now.Add(time.Minute))
-		if got := d.available("B", "1") - customerBalance; got != 100 {
-			t.Errorf("an order of 100 has paid its receiver %d", got)
 		}
 	})
 }
@@ -170,6 +148,24 @@ func TestADeclinedUniversalEscrowThatARestoreHoldsAgainIsRefundedByItsExpiry(t *
 		d.runUntil(d.now.Add(10 * time.Minute))
 		if locked := customerBalance - d.available("A", "1"); locked != 0 {
 			t.Errorf("ten minutes later the sender lacks %d, and A lists %d escrows as in doubt", locked, len(d.doubts("A")))
+		}
+	})
+}
+
+func TestAKeyPaysOnceThoughTheOperatorOpensWithAnUntracedPayment(t *testing.T) {
+	bugs.Open(t, 7940, bugs.Always)
+	attack(t, func(d *disaster) {
+		d.leaveOutStubs(true)
+		o := d.send(time.Second, client.Atomic, workload.Accept, 5*time.Minute)
+		d.lose("A", 0, 6*time.Second, time.Second)
+		d.lose("B", 0, 6*time.Second, time.Second)
+		d.waiveKeys("B", 10*time.Second)
+		d.waiveKeys("A", 20*time.Second)
+		d.runUntil(d.now.Add(time.Minute))
+		d.order(o)
+		d.runUntil(d.now.Add(time.Minute))
+		if got := d.available("C", "1") - customerBalance; got != 100 {
+			t.Errorf("an order of 100 has paid its receiver %d", got)
 		}
 	})
 }

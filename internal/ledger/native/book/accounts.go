@@ -126,6 +126,7 @@ func (b *Book) addPage(number int) *[perPage]funds {
 
 // addAccount makes one that has a name of its own.
 func (b *Book) addAccount(name string, holders Holders) *funds {
+	b.noteNewcomer(name)
 	return b.setHolders(b.names.Add(name), b.placeOf(holders))
 }
 
