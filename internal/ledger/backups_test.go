@@ -74,6 +74,7 @@ func TestARestorePrefersWhatAWitnessSawToOldDisksThatWentOn(t *testing.T) {
 	c.pass(2 * time.Second)
 	right := c.replicas[1].backUp()
 	c.hosts["wallet"].paused = c.now.Add(10 * time.Second)
+	c.wipeRegistrars()
 	c.goBack(old)
 	for i := range uint64(9) {
 		c.member("carol").ok(&protocol.Transfer{Slot: slot("carol", i), Payee: "1", Amount: 1})
@@ -113,6 +114,7 @@ func TestABackupOfAnAbandonedEraIsRefused(t *testing.T) {
 
 	// With that disk gone too, only the members know. The operator may then go on, having been told.
 	c.restore(late, RestoreOptions{})
+	c.wipeRegistrars()
 	c.start(h)
 	c.wantHalted("wallet")
 	c.restore(h.backUp(), RestoreOptions{})
@@ -243,6 +245,7 @@ func TestAFalseVouchIsExposedByAHead(t *testing.T) {
 		c.kill(h)
 	}
 	clear(c.leaders)
+	c.wipeRegistrars()
 	c.replicas = c.replicas[:2]
 	for i, h := range c.replicas {
 		h.disk = old[i]

@@ -46,6 +46,14 @@ func (d *disk) recallBoot(b Boot) bootClock {
 	return bootClock{b, protocol.Instant(began)}
 }
 
+// forgetBoot keeps this process, and the next, from telling the time by an uptime that has run fast.
+func (r *Replica) forgetBoot() {
+	r.leap.boot.began = 0
+	if err := files.ReplaceUnsynced(r.fs, r.path(bootFile), nil); err != nil {
+		slog.Warn("cannot note that the machine's uptime is wrong", "error", err)
+	}
+}
+
 // noteBoot takes a clock that is believed, and returns the time to count from. A note that agrees is kept, or small errors would add up over restarts.
 func (r *Replica) noteBoot() protocol.Instant {
 	b := &r.leap.boot

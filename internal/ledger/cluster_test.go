@@ -90,6 +90,7 @@ type host struct {
 	carried   int           // How many bytes those links have carried.
 	mute      bool          // As a notary, it tells no time.
 	place     string        // Its machine and folder.
+	registrar *registrar    // As a notary, once it has been asked.
 }
 
 // A wireLink is one direction of a link.
@@ -313,7 +314,7 @@ func (c *cluster) link(from, to *host) *wireLink {
 }
 
 func (c *cluster) send(from, to *host, m wire.Value) {
-	if c.tellTime(from, to, m) {
+	if c.tellTime(from, to, m) || c.register(from, to, m) {
 		return
 	}
 	if to.core == nil {

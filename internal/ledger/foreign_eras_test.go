@@ -19,6 +19,7 @@ import (
 
 // killMembers has them forget the heads that they have seen.
 func (c *cluster) killMembers() {
+	c.wipeRegistrars()
 	for _, name := range slices.Sorted(maps.Keys(c.hosts)) {
 		if h := c.hosts[name]; !slices.Contains(c.replicas, h) {
 			c.kill(h)

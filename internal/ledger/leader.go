@@ -50,6 +50,9 @@ type leader struct {
 	lastSpace lastSpace
 	keySearch keySearch
 
+	lodgings  map[string]*lodging // By registrar.
+	lodgeTick int                 // When the next head is due.
+
 	absent map[string]int // The tick at which the link ended with each connector that has an account.
 }
 
@@ -65,6 +68,8 @@ func newLeader(r *Replica) *leader {
 	})
 	l.callers.Reload(r.directory, r.key)
 	l.heads.told, l.witnesses = map[string]uint64{}, l.newWitnesses()
+	l.lodgings = map[string]*lodging{}
+	l.askRegistrars()
 	r.book.ClearMarks()
 	l.intake, l.checker = intake.New(r.book, r.group, r.chunk), proofs.New(r.book)
 	l.intake.Undatable = l.between
@@ -100,6 +105,9 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.review()
 		l.setBeat()
 		l.lister.Reload(l.key)
+	}
+	if l.stepRegistrars(from, input) {
+		return
 	}
 	member := l.directory.Member(from)
 	if member == nil || member.Role == config.Replica { // Another ledger would have a turn for each of its replicas.
@@ -219,6 +227,7 @@ func (l *leader) ready(now protocol.Instant) {
 	if !l.judgeHeads(now) {
 		return
 	}
+	l.lodge()
 	l.searchForLostKeys(now)
 	l.noteBreak(now, logTime)
 	l.serveLookups()

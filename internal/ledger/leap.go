@@ -77,7 +77,7 @@ func (r *Replica) trustsClock() bool {
 		g.believed = max(g.believed, min(g.boot.now(), r.clock))
 	}
 	switch {
-	case g.vouched, !g.started && r.book.Now() == 0, r.clock <= g.believed.Add(r.clockSlack()) && !g.drift.excessive:
+	case g.vouched, !g.started && r.book.Now() == 0, r.clock <= g.believed.Add(r.clockSlack()) && !g.drift.excessive && !g.drift.slewed:
 		g.believe(r.clock)
 	case g.doubt == nil:
 		r.beginDoubt()

@@ -11,6 +11,7 @@ import (
 func withADemotedSurvivor(t *testing.T) *cluster {
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
+	c.pass(time.Second) // A new ledger switches to the latest format.
 	demoted := c.follower()
 	c.sever(demoted)
 	c.pass(demotion)
@@ -22,6 +23,7 @@ func withADemotedSurvivor(t *testing.T) *cluster {
 func TestASoundMajorityThatMustWaitNamesTheCommandThatEndsIt(t *testing.T) {
 	t.Parallel()
 	c := withADemotedSurvivor(t)
+	c.setRegistrarsDown(true)
 	c.pass(10 * time.Second)
 	for _, h := range c.replicas {
 		if h.core != nil && h.replica.Status().NeedsVouch && strings.Contains(h.replica.Unready().Error(), "relay ledger --vouch") {

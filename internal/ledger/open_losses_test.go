@@ -10,7 +10,7 @@ import (
 )
 
 func TestASoundMajorityServesUnattendedThoughOneOfItWasDemoted(t *testing.T) {
-	bugs.Open(t, 2422, bugs.Always)
+	t.Parallel()
 	c := withADemotedSurvivor(t)
 	unanswered := c.unanswered("wallet", "1")
 	if c.pass(time.Minute); unanswered() {
@@ -36,7 +36,7 @@ func TestAKeyPaysOnceThoughTheOperatorWaivesOldKeys(t *testing.T) {
 
 // Only one disk is old. The replica that missed the transfer is sound, and the third is down with the only caller that saw it.
 func TestAWrongVouchLosesNoConfirmedTransfer(t *testing.T) {
-	bugs.Open(t, 6052, bugs.Always)
+	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
 	c.pass(time.Second)

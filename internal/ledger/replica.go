@@ -70,8 +70,11 @@ type Replica struct {
 	setsBeat     time.Duration // Zero unless its operator has set one.
 	portion      portion
 	leap         leapGuard
+	slew         slewGuard
 	lag          lag
 	timekeepers  timekeepers
+	registrars   registrars
+	vouch        *vouch // Nil unless it was started with one.
 	referees     referees
 	vacancy      *vacancy // Nil as a rule.
 	poll         maystop.Poll
@@ -101,7 +104,8 @@ func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
 	*r = Replica{
 		disk: disk{fs: fs, root: c.Resolve(c.Data)}, name: c.Name, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
-		key: c.Key, held: c.Held(), seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight}, timekeepers: timekeepersOf(c),
+		key: c.Key, held: c.Held(), seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight}, slew: slewGuard{excused: o.ClockIsRight},
+		timekeepers: timekeepersOf(c), registrars: registrarsOf(c, c.Self().Ledger),
 		informed: map[string]bool{}, tightPeers: map[string]tightPeer{}, referees: referees{serials: map[string]uint64{}, awaited: map[string]bool{}},
 	}
 	r.umpire = failover.New(&r.out, TickEvery)
@@ -133,12 +137,17 @@ func (r *Replica) start(c *config.Node, fs vfs.FS, o Options) error {
 		slog.Warn("a disk that began empty cannot be vouched for until it has caught up")
 		o.Vouched = false
 	}
+	if o.Vouched {
+		r.vouch = &vouch{heads: map[string]protocol.Head{}}
+		r.askAboutVouch()
+	}
 	bounds := r.ledger.Bounds()
 	r.group = replication.New(replication.Options{
 		Self: c.Name, Started: o.Now, Listed: listed, Genesis: genesis,
 		Keys: r.digestKeys(c.Network), Place: digestPlace(o.Place), Block: block, SaveBlock: new(r.disk).successiveSaves(block), Remains: remains,
 		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
 		FirstStart: first, Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff, DoubtListing: r.entryDoubt,
+		WeighVouch: r.weighVouch, Registrars: r.answeringRegistrars,
 		CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
 		IdleCheckpoint: func() time.Duration { return r.ageing.horizon / checkpointsPerHorizon },
 		MostUnsaved:    cmp.Or(o.CheckpointBytes, mostUnsavedBytes),
@@ -255,12 +264,17 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	}
 	r.group.Step(now, from, input)
 	r.hearReferee(from, input)
+	r.stepVouch(from, input)
+	if r.stepSlew(from, input) {
+		return
+	}
 	r.checkLeading()
 	r.age(from, input)
 	switch m := input.(type) {
 	case node.Reload:
 		r.directory, r.ledger = m.Config.Network, m.Config.Network.Ledger(r.ledger.ID)
 		r.key, r.held, r.timekeepers = m.Config.Key, m.Config.Held(), timekeepersOf(m.Config)
+		r.registrars = registrarsOf(m.Config, r.ledger.ID)
 		r.store.Retention, r.setsBeat = m.Config.Retention.Duration, m.Config.Beat.Duration
 		r.setHorizon(m.Config)
 		r.group.SetListed(roster.Listed(r.directory, r.ledger.ID), r.digestKeys(r.directory))

@@ -28,7 +28,7 @@ func TestALeaderWhoseSyncsTakeASecondIsReplacedWithinTheFailover(t *testing.T) {
 
 // A time daemon slews the uptime with the clock, by up to a twelfth. The machine then has an extra tick in every twelve.
 func TestALoneClockThatIsSlewedWithItsUptimeCutsShortNoEscrow(t *testing.T) {
-	bugs.Open(t, 6120, bugs.Always)
+	t.Parallel()
 	c := loneWithPins(t)
 	c.trace = nil
 	h, expiry := c.leader(), c.now.Add(2*time.Minute)

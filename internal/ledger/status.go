@@ -132,6 +132,9 @@ func (r *Replica) Unready() error {
 	if doubt := r.clockDoubt(); doubt != nil {
 		return doubt
 	}
+	if l := r.leader; l != nil && l.appliedTicks >= l.witnessTicks() && l.ticks >= l.witnessTicks() && l.unwitnessed() {
+		return errUnwitnessed
+	}
 	if r.group.Hung() {
 		return errors.New("its disk has not finished a sync for some seconds")
 	}

@@ -51,6 +51,7 @@ func (r *Replica) clockSlack() time.Duration {
 type drift struct {
 	counted   protocol.Instant // A reading that was believed, plus the uptime since. Zero until the next tick takes one.
 	excessive bool
+	slewed    bool // The uptime has run ahead too (slew.go).
 }
 
 // tickDrift compares the clock with the uptime, which is known only at a tick.
@@ -136,6 +137,9 @@ func (r *Replica) hearTimekeeper(d *leapDoubt, from string, m *protocol.Echo) {
 	reached := clocks[len(clocks)-1-k.f]
 	r.leap.believed = max(r.leap.believed, min(reached, r.clock))
 	if r.clock <= reached.Add(r.clockSlack()) {
+		if g := &r.leap; g.drift.slewed { // What it counted meanwhile must not excuse a later leap.
+			g.believed, g.ticked = r.clock, r.clock
+		}
 		r.leap.drift = drift{}
 	}
 }

@@ -74,3 +74,43 @@ func TestAStallOfASecondDoesNotUnseatALoneLeader(t *testing.T) {
 		t.Error("it has dropped its callers' requests and streams")
 	}
 }
+
+func TestARestartDoesNotBringBackTheTimeOfASlewedUptime(t *testing.T) {
+	t.Parallel()
+	c := loneWithPins(t)
+	h, o := c.leader(), c.options
+	o.Boot = Boot{Name: "boot", Uptime: func() time.Duration { return c.now.Add(h.skew).Sub(epoch) }}
+	c.kill(h)
+	c.startWith(h, o)
+	c.up().pay(1)
+	for h.skew < 10*time.Second {
+		c.pass(12 * TickEvery)
+		h.skew += TickEvery
+		if c.round(h, "", node.Tick{}); c.leader() != nil && h.skew > h.replica.clockSlack()+3*TickEvery {
+			t.Fatalf("it leads with a clock that is %v ahead", h.skew)
+		}
+	}
+	c.kill(h)
+	c.startWith(h, o)
+	if c.until(time.Minute, func() bool { return c.leader() != nil }) {
+		t.Fatal("it leads again with the wrong time")
+	}
+	h.skew = 0
+	c.pay(1)
+}
+
+func TestNotariesThatAreSilentOrSlowOrAMinorityDoNotUnseatALoneLeader(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(n0, n1 *host){
+		"silent": func(n0, n1 *host) { n0.mute, n1.mute = true, true },
+		"slow":   func(n0, n1 *host) { n0.far, n1.far = time.Second, time.Second },
+		"wrong":  func(n0, n1 *host) { n0.skew, n1.mute = -time.Hour, true },
+	} {
+		c := loneWithPins(t)
+		before := c.leader().replica.leader
+		fault(c.hosts["n0"], c.hosts["n1"])
+		if c.pass(time.Minute); c.replicas[0].replica.leader != before {
+			t.Errorf("notaries that are %s have unseated it", name)
+		}
+	}
+}

@@ -16,10 +16,17 @@ import (
 // tellTime is a notary's shell, which answers a replica that doubts its clock. It reports whether the message was that question.
 func (c *cluster) tellTime(from, to *host, m wire.Value) bool {
 	echo, _ := m.(*protocol.Echo)
-	if echo == nil || from.replica == nil || from.replica.leap.doubt == nil || !c.directory.Is(to.name, config.Notary) {
+	if echo == nil || from.replica == nil || from.replica.leap.doubt == nil && echo.Number != uint64(from.replica.clock) || !c.directory.Is(to.name, config.Notary) {
 		return false
 	}
-	if !to.mute {
+	switch {
+	case to.mute:
+	case from.replica.leap.doubt == nil: // These come all the time, so they draw on no randomness.
+		c.later(from, c.trip+to.far, func() {
+			answer := &protocol.Echo{Number: echo.Number, Answer: true, Clock: c.now.Add(to.skew)}
+			c.later(from, c.trip+to.far, func() { c.round(from, to.name, answer) })
+		})
+	default:
 		c.later(from, c.upTo(c.trip)+to.far, func() {
 			c.post(to, from, c.upTo(c.trip)+to.far, &protocol.Echo{Number: echo.Number, Answer: true, Clock: c.now.Add(to.skew)})
 		})

@@ -13,7 +13,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// If all a ledger's disks go back together, its replicas cannot tell. Its callers can, and this file is how a leader hears them.
+// If all a ledger's disks go back together, its replicas cannot tell. Its callers and its registrars can, and this file is how a leader hears them.
 
 // witnessTicks is how long a ledger that has just started waits to be shown that it has gone back: time to
 // dial a member, to say who leads, and to have its answer. The wait ends sooner if all have answered.
@@ -45,7 +45,8 @@ type witnesses struct {
 func (l *leader) newWitnesses() witnesses {
 	w := witnesses{lacking: map[string]protocol.Head{}, checks: flow.Limit{PerSecond: 1, Burst: 10}, warnings: flow.Limit{PerSecond: 1, Burst: 60}}
 	w.unowned = map[string]*protocol.SignedHead{}
-	if l.founded || l.appliedTicks >= l.witnessTicks() {
+	l.group.Witnessed = l.group.Witnessed || l.founded
+	if l.founded || l.group.Witnessed && l.appliedTicks >= l.witnessTicks() {
 		return w // The operator says that nobody has seen the ledger, or it has had a leader for that long.
 	}
 	w.awaited, w.deferred = map[string]bool{}, map[string]bool{}
@@ -107,11 +108,8 @@ func (l *leader) hearWitness(from string, m *protocol.Witness) {
 	if m.Signed != nil { // A head is no less proof for its member's having forgotten it since.
 		delete(w.unowned, from)
 	}
-	if s := m.Signed; s != nil && l.disproves(s) {
-		seen, lacks = s.Head, true
-		l.weigh(from, m)
-	} else if s != nil && l.awaitingWitnesses() && s.Cursor >= l.book.Cursor() && !history.Has(s.Head) {
-		l.weigh(from, m)
+	if m.Signed != nil && l.weighShown(from, m) {
+		seen, lacks = m.Signed.Head, true
 	}
 	delete(w.silent, from)
 	switch {
@@ -125,6 +123,16 @@ func (l *leader) hearWitness(from string, m *protocol.Witness) {
 			l.sendSignedHead(from) // This ends an alarm that it may have raised.
 		}
 	}
+}
+
+// weighShown acts on a signed head, and reports whether it disproves the history.
+func (l *leader) weighShown(from string, m *protocol.Witness) bool {
+	s := m.Signed
+	disproves := l.disproves(s)
+	if disproves || l.awaitingWitnesses() && s.Cursor >= l.book.Cursor() && !l.book.History().Has(s.Head) {
+		l.weigh(from, m)
+	}
+	return disproves
 }
 
 // disproves reports whether a head, if it is genuine, shows a loss that has not been declared.
@@ -191,13 +199,19 @@ func (l *leader) refuseLacking(names []string) {
 // endWait does so if it is time, and has those who were put off ask again.
 func (l *leader) endWait() {
 	w := &l.witnesses
-	if len(w.awaited)+len(w.unowned) > 0 && l.appliedTicks < l.witnessTicks() || w.halt != nil || w.floor > l.book.Cursor() {
+	if len(w.awaited)+len(w.unowned) > 0 && l.appliedTicks < l.witnessTicks() || w.halt != nil || w.floor > l.book.Cursor() || l.unwitnessed() {
 		return
 	}
+	l.group.Witnessed = true
 	w.awaited, w.silent, w.silentUnder = nil, w.awaited, l.firm().Serial
 	for _, name := range slices.Sorted(maps.Keys(w.deferred)) {
 		l.announce(name)
 	}
+}
+
+// unwitnessed reports whether to wait for the registrars. Without them it takes every caller, or the operator's word.
+func (l *leader) unwitnessed() bool {
+	return !l.group.Witnessed && !l.registrarsAgree() && (l.appliedTicks < l.witnessTicks() || len(l.witnesses.awaited) > 0 && l.vouch == nil)
 }
 
 func (w *witnesses) forget(name string) {

@@ -28,7 +28,7 @@
 // fastpath signs and adds up votes, tally counts the log, archive keeps verdicts until
 // a closing takes their place, keeper looks after those,
 // deliver gets them to the ledgers, statesync fetches snapshots, muster finds the pages that a quorum has,
-// and windup decides from frozen disks.
+// and windup decides from frozen disks. Package register is apart from all that: it keeps ledgers' heads for them.
 // Only run.go does I/O, with package comet as the log and package store as the disk.
 package notary
 
@@ -45,6 +45,7 @@ import (
 	"example.com/relay/internal/notary/committee/observe"
 	"example.com/relay/internal/notary/committee/tally"
 	"example.com/relay/internal/notary/committee/windup"
+	"example.com/relay/internal/notary/register"
 	"example.com/relay/internal/notary/rejoin/quorumread"
 	"example.com/relay/internal/notary/rejoin/statesync"
 	"example.com/relay/internal/notary/store"
@@ -77,6 +78,7 @@ type Notary struct {
 	seating   seating
 	watchers  []string        // Of charters.
 	shortages space.Shortages // Of the other notaries.
+	register  *register.Register
 }
 
 // synced is the result of the job that syncs the store.
@@ -92,6 +94,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 		lost:   map[string]bool{},
 		limits: newLimits(), credit: observe.NewCredit(), unread: observe.NewUnread(),
 	}}
+	n.register = register.New(disk, &n.out, n.afterSync)
 	n.configure(c)
 	n.recallRetired()
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
@@ -190,6 +193,8 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	case *protocol.Beat:
 		n.ledgers.Hear(from, m)
 		n.rounds.Starved = n.ledgers.Starved()
+	case *protocol.Lodge, *protocol.Recall:
+		n.register.Step(n.clock, n.network.Member(from), m)
 	case *protocol.Arrivals:
 		n.credit.Grant(from, m)
 	case node.Queued:
@@ -247,6 +252,7 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 		n.confirmDirectory()
 		n.expirePledges()
 		n.weighBacklog()
+		n.register.Save(n.clock)
 		n.inUse = slices.ContainsFunc(n.seats, func(s *seat) bool { return s.charter.Until > n.now && !s.unused() })
 		for _, s := range slices.Backward(n.seats) { // It may remove that one.
 			if s.warnOfDrops(); s.watchEnd() {

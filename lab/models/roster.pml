@@ -81,6 +81,23 @@ byte twins;    /* The surveys that the twin has answered. */
 byte lost, restarts, terms;
 bool moved;
 
+/*
+ * With RECALL, a demotion has a ticket, and outside registrars keep which tickets have been recalled.
+ * They are one variable here, since any two of their quorums share a sound member.
+ */
+#ifdef RECALL
+byte ticket[8];   /* Of each record. */
+byte recalled[8]; /* By ticket: the voters that the ledger goes on without. */
+byte succeeded;   /* The tickets about which the twin's successor has asked. */
+byte without[P];  /* That set, once the registrars have granted it to this process. It then counts the demoted. */
+byte clean[P];    /* The ticket that a survey has found to be unrecalled. */
+byte spared[P];   /* The voters that an answer to a survey goes on without, */
+byte sparedBy[P]; /* and under which ticket. */
+#define OVERRULES(p) without[p]
+#else
+#define OVERRULES(p) false
+#endif
+
 #define PENDING(p) (log[p] & records & ~((2 << settled[p]) - 1))
 
 /* A demotion is obeyed once it is appended, and a promotion once it is committed. */
@@ -89,7 +106,7 @@ bool moved;
 #elif defined(OBEY_PROMOTION_EARLY)
 #define UNCOUNTED(p) away[LAST(log[p] & records)]
 #else
-#define UNCOUNTED(p) (away[settled[p]] | away[LAST(PENDING(p))])
+#define UNCOUNTED(p) (OVERRULES(p) -> 0 : (away[settled[p]] | away[LAST(PENDING(p))]))
 #endif
 
 /* While a record is pending, an election or a commit needs a majority of the members before it, and of those after it. */
@@ -121,6 +138,10 @@ inline fence(p, learns) { since[p % P] = (learns && !HAS(fences, p) -> written +
 inline follow(p, t) { role[p] = FOLLOWER; term[p] = t; backers[p] = 0 }
 
 inline write(isRecord, left) {
+#ifdef RECALL
+	/* A leader draws a new ticket when it demotes, unless it counts the demoted. */
+	ticket[written + 1] = (left & ~away[LAST(log[r] & records)] && !without[r] -> written + 1 : ticket[LAST(log[r] & records)]);
+#endif
 	written++; log[r] = log[r] | 1 << written; backers[r] = 1 << NAME(r);
 	records = records | isRecord << written; away[written] = left
 }
@@ -195,6 +216,9 @@ inline change(to) {
 inline append(p) {
 	d_step { role[r] == LEADER && p < P && RUNNING(p % P) && LINKED(p, r) && term[r] >= term[p % P] ->
 		follow(p % P, term[r]); log[p % P] = log[r]; settled[p % P] = MAX(settled[p % P], settled[r]);
+#ifdef RECALL
+		without[p % P] = 0;
+#endif
 #ifndef NO_GOSSIP
 		fence(p, HAS(fences, r));
 #endif
@@ -206,7 +230,26 @@ inline commit() {
 	committed = committed | log[r]; settled[r] = MAX(settled[r], LAST(log[r] & records)); backers[r] = 0
 }
 
-inline forget(p) { heard[p] = 0; best[p] = 0; pending[p] = 0; known[p] = 0; twins = twins & ~(1 << p) }
+inline forget(p) {
+#ifdef RECALL
+	without[p] = 0; clean[p] = 0; spared[p] = 0; sparedBy[p] = 0;
+#endif
+	heard[p] = 0; best[p] = 0; pending[p] = 0; known[p] = 0; twins = twins & ~(1 << p)
+}
+
+#ifdef RECALL
+#define LATEST(p) MAX(settled[p], LAST(log[p] & records))
+#ifdef RECALL_TWICE
+#define GRANTS(t, set) true
+#else
+#define GRANTS(t, set) (recalled[t] == 0 || recalled[t] == set)
+#endif
+inline recall(set) {
+	d_step { RUNNING(r) && !HAS(UNCOUNTED(r), NAME(r)) && UNCOUNTED(r) && set <= ALL && !HAS(set, NAME(r)) && !(set & UNCOUNTED(r)) ->
+		j = ticket[LATEST(r)];
+		if :: GRANTS(j, set) && !(r == N && HAS(succeeded, j)) && (j == ticket[settled[r]] || !away[settled[r]]) -> recalled[j] = set; without[r] = set :: else fi }
+}
+#endif
 
 inline restart() { restarts++; role[r] = STARTING; backers[r] = 0; forget(r) }
 
@@ -252,6 +295,18 @@ inline conclude() {
 	/* No member can tell a lone one that its disk is old. So it also waits for those that its directory lists as voters. */
 	skipped = (members[known[r]] == 1 << r -> skipped & ~(THEN | FINALLY) : skipped);
 #endif
+#ifdef RECALL
+	/* A demoted replica need not hear from the voters that the rest go on without. */
+	backing = (sparedBy[r] == ticket[known[r]] -> spared[r] : 0);
+	j = (HAS(skipped, r) -> backing : 0);
+#ifdef SPARE_ANY
+	j = (HAS(skipped, r) -> 2 : 0);
+#endif
+#ifndef ASK_NO_REGISTRAR
+	skipped = (clean[r] == ticket[known[r]] || HAS(backing, r) || j -> skipped : skipped & ~away[known[r]]);
+#endif
+	skipped = skipped | j;
+#endif
 #ifdef SKIP_ANY
 	skipped = 1 << N - 1;
 #endif
@@ -274,6 +329,10 @@ inline conclude() {
 inline hear(p) {
 	heard[r] = heard[r] | 1 << NAME(p); best[r] = MAX(best[r], log[p % P]); term[r] = MAX(term[r], term[p % P]); LEARN(p % P);
 	twins = twins | (p == N) << r;
+#ifdef RECALL
+	spared[r] = (without[p % P] -> without[p % P] : spared[r]);
+	sparedBy[r] = (without[p % P] -> ticket[LATEST(p % P)] : sparedBy[r]);
+#endif
 	fence(p, (r == 0 && twin)); fence(r, (HAS(fences, p) || p == 0 && twin))
 }
 inline ask(p) { d_step { role[r] == STARTING && ANSWERS(p) -> hear(p) } }
@@ -311,6 +370,15 @@ end:
 	/* A voter that has run throughout puts the demoted replica in the place of the other. */
 	:: d_step { r == 0 && role[r] == LEADER && !restarts && backers[r] == 0 && away[settled[r]] == 4 && written < ENTRIES ->
 		write(1, 2) }
+#endif
+#ifdef RECALL
+	:: recall(1) :: recall(2) :: recall(4)
+	:: d_step { without[r] -> without[r] = 0 }
+	:: d_step { role[r] == STARTING && !recalled[ticket[MAX(known[r], settled[r])]] -> clean[r] = ticket[MAX(known[r], settled[r])];
+#ifndef RECALL_BY_TWIN
+		succeeded = succeeded | (r == 0 && twin) << clean[r];
+#endif
+		skip }
 #endif
 
 	:: lose(0) :: lose(1) :: lose(2) :: lose(3) :: lose(4) :: lose(5) :: lose(6)

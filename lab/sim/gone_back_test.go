@@ -12,8 +12,9 @@ import (
 	"example.com/relay/protocol"
 )
 
-// repeatOnAnOldDisk puts A's disk back to before a payment, and repeats its order while c0, the only witness, is paused.
-func (d *disaster) repeatOnAnOldDisk(mode client.Mode) *order {
+// repeatOnAnOldDisk puts A's disk back to before a payment, and repeats its order while c0, the only caller that saw it, is paused.
+// Any other members that are named lose their disks too.
+func (d *disaster) repeatOnAnOldDisk(mode client.Mode, forgetful ...string) *order {
 	d.unaudited = true // The audit allows no key to pay twice.
 	a, witness := d.named["A/0"], d.named["c0"]
 	disk, pass := a.disk.(*ledgerDisk), func(wait time.Duration) { d.runUntil(d.now.Add(wait)) }
@@ -24,7 +25,7 @@ func (d *disaster) repeatOnAnOldDisk(mode client.Mode) *order {
 	witness.pause()
 	a.kill(kept)
 	disk.Disk, a.term = old, 0
-	for _, name := range []string{"A/wallet", "dear", operator} {
+	for _, name := range append(forgetful, "A/wallet", "dear", operator) {
 		d.named[name].kill(empty)
 		d.named[name].start()
 	}
@@ -35,12 +36,12 @@ func (d *disaster) repeatOnAnOldDisk(mode client.Mode) *order {
 	return o
 }
 
-// This is bug 2412. A's disk goes back with no restore, its wallet and one connector lose their heads, and the
+// A's disk goes back with no restore, its wallet, one connector and all its registrars lose their heads, and the
 // other connector, which alone remembers the payment, is frozen. Nothing that is up can tell that from a power cut.
 func TestARepeatThatPaysWhileEveryWitnessIsDownIsListedOnceOneReturns(t *testing.T) {
 	for _, mode := range bothModes {
 		rehearse(t, func(d *disaster) {
-			o, a, witness := d.repeatOnAnOldDisk(mode), d.named["A/0"], d.named["c0"]
+			o, a, witness := d.repeatOnAnOldDisk(mode, "N0", "N1", "N2", "N3"), d.named["A/0"], d.named["c0"]
 			pass := func(wait time.Duration) { d.runUntil(d.now.Add(wait)) }
 			paid := d.confirmed[o]
 			if len(paid) != 2 || paid[0].ID == paid[1].ID {

@@ -46,7 +46,6 @@ func TestAPaymentThatAConnectorHidesReachesItsReceiverOnce(t *testing.T) {
 }
 
 func TestAKeyPaysOnceThoughItsLedgerGoesBackWhileEveryWitnessIsDown(t *testing.T) {
-	bugs.Open(t, 2412, bugs.Always)
 	for _, mode := range bothModes {
 		rehearse(t, func(d *disaster) {
 			d.repeatOnAnOldDisk(mode)

@@ -177,7 +177,8 @@ func (g *Group) changeRole(s *raft.SoftState) {
 
 func (g *Group) hearLeader(leader *peer) {
 	g.heardTick, g.downs, g.yielded = g.ticks, 0, false
-	g.ledByTick, g.overruled = g.ticks, false
+	g.ledByTick = g.ticks
+	g.obeyRoster()
 	g.standInTurn(silenceTicks+g.slack, leader.id)
 	for _, p := range g.peers {
 		p.preVote = nil

@@ -55,6 +55,10 @@ type Options struct {
 	Started protocol.Instant
 	// DoubtListing says why a listing with no other voter may be out of date, or is nil. Call Reconsider when that may have changed.
 	DoubtListing func() error
+	// WeighVouch says whether a log that ends at some index has all that is known outside the ledger. Call Reconsider likewise.
+	WeighVouch func(end uint64) Weight
+	// Registrars returns those for a new proviso, or none.
+	Registrars func() (names []string, quorum int)
 
 	Block     superblock.Block
 	SaveBlock func(*superblock.Block) error // It runs in a job.
@@ -95,6 +99,9 @@ type Group struct {
 
 	// Beat is the time that a leader leaves between its entries, if it keeps to one.
 	Beat time.Duration
+	// Witnessed says that members outside the ledger have been heard on whether it has gone back, since all its replicas last started.
+	// A leader's core sets it, and it spreads among the replicas.
+	Witnessed bool
 
 	raft *raft.RawNode // Nil while catching up.
 	election
@@ -112,7 +119,10 @@ type Group struct {
 	blockDirty bool
 	view       roster.View
 	flow       flowing
-	overruled  bool // The operator has vouched for a disk that only demoted replicas can make a majority with.
+	overruled  bool     // Only demoted replicas can make a majority with this one, and the operator or the registrars have let it count them.
+	without    []string // If it was the registrars: the voters that were silent.
+	enquiry    enquiry
+	trial      trial
 
 	survey       *survey // Nil once the restart rule is satisfied.
 	waking       *waking // Nil unless the process was paused, and may have been replaced.
@@ -237,8 +247,11 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 		g.tickCopies()
 		g.tickHandover()
 		g.tickLaggard()
+		g.recallIfStranded()
 		g.tickRoster()
 		g.tickWitness()
+	case *protocol.Attested:
+		g.hearRegistrar(from, m)
 	case node.Crowding:
 		g.crowding = m
 	case node.Strain:

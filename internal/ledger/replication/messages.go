@@ -47,11 +47,12 @@ type Raft struct {
 	Roster       raftlog.Position // Of the last record that the sender knows to be committed.
 	Stays        roster.Numbers   // The latest that the sender knows of, except in an append and its answer.
 	Demoted      bool             // In a heartbeat: the receiver does not count. It may lack the record that says so.
+	Witnessed    bool             // Except in an append and its answer: see Group.Witnessed.
 }
 
 func (m *Raft) Code(c *wire.Coder) {
 	wire.Enum(c, &m.Type, uint8(pb.MsgPreVoteResp))
-	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.Incarnations, &m.Roster, &m.Stays, &m.Demoted, &m.Handed)
+	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.Incarnations, &m.Roster, &m.Stays, &m.Demoted, &m.Handed, &m.Witnessed)
 }
 
 func (m *Raft) kind() pb.MessageType { return pb.MessageType(m.Type) }
@@ -161,11 +162,12 @@ type Standing struct {
 	Stays        roster.Numbers // The latest that it knows of. Its own is where it runs.
 	Reads        uint64         // The latest revision of the format that its program reads.
 	Oldest       *Oldest
+	Without      []string // The silent voters, if the sender has had their demoted peers recalled.
 }
 
 func (m *Standing) Code(c *wire.Coder) {
 	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Past, &m.FirstStart, &m.SetAside, &m.Remains, &m.View,
-		&m.Incarnations, &m.Vouched, &m.Sure, &m.Heard, &m.Stays, &m.Reads, wire.Optional(&m.Oldest))
+		&m.Incarnations, &m.Vouched, &m.Sure, &m.Heard, &m.Stays, &m.Reads, wire.Optional(&m.Oldest), &m.Without)
 }
 
 // Fetch asks for a Piece of a stream, and opens the stream if the offset is zero. That has the Stretches of log

@@ -21,6 +21,7 @@ var (
 	ErrSetAside     = errors.New(`what was set aside as corrupt goes further than the data that is left: see "Put corrupt disks back" in the ledger's guide`)
 	ErrNotWhole     = errors.New(`too few replicas have their own logs to show that nothing is lost: put their disks back, or begin a new era with "relay ledger restore"`)
 	ErrMoved        = errors.New(`this disk is new or was moved, or its replica has since run elsewhere, and the other machines could still make a ledger of their own: once they are off for good, start it with --old-machines-off`)
+	ErrVouchRefuted = errors.New(`the vouch is wrong, since the ledger's registrars have seen it go further than any log that is at hand: bring back a silent replica, or begin a new era with "relay ledger restore"`)
 	ErrNeedsVouch   = errors.New(`the ledger needs a silent replica back, or a vouch: if it is gone and this disk is no old copy, restart with "relay ledger --vouch CONFIG": see "Vouch for a disk" in the ledger's guide`)
 )
 

@@ -71,7 +71,9 @@ func (g *Group) join(leaderless bool) {
 // leave stops taking part in raft.
 func (g *Group) leave() {
 	g.drainRaft()
-	g.raft, g.leading = nil, false
+	if g.raft, g.leading = nil, false; g.without != nil {
+		g.obeyRoster()
+	}
 }
 
 // Propose appends a copy of an entry to the leader's log, and returns its index.
@@ -157,6 +159,7 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 	m.Incarnations, m.Roster = g.block.Incarnations, g.view.Settled.At
 	if kind != pb.MsgApp && kind != pb.MsgAppResp {
 		m.Stays = g.block.Stays
+		m.Witnessed = g.Witnessed && g.ticks-g.ledByTick < demoteTicks // Or the others may have gone on, and back, without it.
 	}
 	switch end := g.Log.End(); {
 	case kind == pb.MsgHeartbeat:
@@ -231,6 +234,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	from.spokeTick, from.spokeAs, from.lost = g.ticks, roster.Number(m.Incarnations, from.id), false
 	g.raisePeers(m.Incarnations)
 	g.hearStays(m.Stays)
+	g.Witnessed = g.Witnessed || m.Witnessed
 	g.hearRoster(m.Roster)
 	g.hearClock(from, m)
 	if raft.IsResponseMsg(m.kind()) && !from.fed && !g.counts(from.id) {

@@ -41,6 +41,7 @@ func (g *Group) startSurvey() {
 
 func (g *Group) askAll(lives []uint64) {
 	g.survey = &survey{nonce: g.nonce(), tick: g.ticks, lives: lives}
+	g.enquiry = enquiry{}
 	for _, p := range g.peers {
 		p.standing = nil
 		g.ask(p)
@@ -112,7 +113,7 @@ func (g *Group) standing() *Standing {
 		Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading, Keys: g.keptKeys,
 		Past: g.block.Past, FirstStart: g.FirstStart && g.applied.Index == 0, SetAside: g.setAside(), Remains: g.bestRemains().End(), View: g.view,
 		Incarnations: g.block.Incarnations, Vouched: g.Vouched, Sure: g.raft != nil && g.waking == nil,
-		Stays: g.block.Stays, Reads: roster.Reads,
+		Stays: g.block.Stays, Reads: roster.Reads, Without: g.without,
 	}
 }
 
@@ -191,6 +192,12 @@ func (g *Group) silent(c *census) (names []string) {
 		// No member can tell a lone one that its disk is from before the ledger grew.
 		names = slices.Compact(slices.Sorted(slices.Values(append(names, g.Listed.Voters...))))
 	}
+	if without := c.recalledFor(); c.view.Skips(g.id) { // Only a voter that had the recall can have counted this replica's promises.
+		names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(without, name) })
+	}
+	if p, skipped := g.provisoDue(c); p != nil && (g.enquiry.Ticket != p.Ticket || len(g.enquiry.agreed) < p.Quorum) {
+		names = append(names, skipped...)
+	}
 	return slices.DeleteFunc(names, func(name string) bool { return c.disk(roster.ID(name)) != nil })
 }
 
@@ -204,6 +211,15 @@ func (g *Group) mayKnowBetter(c *census) bool {
 	})
 }
 
+// A Weight is what the registrars' heads say of a vouch.
+type Weight uint8
+
+const (
+	Unweighed Weight = iota // They may yet answer.
+	Upheld
+	Refuted
+)
+
 // concludeVouched needs only a majority, as raft would. Their answers show that the disk is of the ledger's own history.
 func (g *Group) concludeVouched() {
 	g.siftAnswers()
@@ -216,10 +232,23 @@ func (g *Group) concludeVouched() {
 		g.hesitate(fmt.Errorf("a vouch says nothing of old machines, so give both flags: %w", why))
 		return
 	}
+	switch weight := g.WeighVouch(c.best.Index); {
+	case weight == Unweighed:
+		return
+	case weight == Refuted && !c.beginning():
+		g.Vouched = false
+		g.hesitate(ErrVouchRefuted)
+		g.askAll(nil)
+		return
+	}
 	g.view.Settle(c.view.Settled)
 	g.overruled = !c.view.Quorum(c.those(func(id uint64, _ *Standing) bool { return g.view.Counts(id) }))
 	if g.overruled && g.ticks-g.surveyTick < graceTicks {
 		g.overruled = false // A voter may only be slower to answer.
+		return
+	}
+	if g.Log.End().Behind(c.best) { // If the operator is wrong, it must not outvote the log that has what it forgot.
+		g.makeGood(&c)
 		return
 	}
 	g.allowMoves(&c)
@@ -243,6 +272,9 @@ func (g *Group) concludeSurvey() {
 		return
 	}
 	c := g.census()
+	if p, _ := g.provisoDue(&c); p != nil {
+		g.enquire(p, 0, g.incarnation())
+	}
 	if len(g.silent(&c)) > 0 || g.StartsAlone() && g.DoubtListing() != nil {
 		return
 	}
@@ -275,7 +307,7 @@ func (g *Group) concludeSurvey() {
 // lives are those of the peers that the survey needs.
 func (g *Group) lives(c *census) (lives []uint64) {
 	for _, p := range g.peers {
-		if !c.view.Skips(p.id) {
+		if !c.view.Skips(p.id) && p.standing != nil {
 			lives = append(lives, p.standing.Life)
 		}
 	}

@@ -149,13 +149,17 @@ func (g *Group) tickRoster() {
 	if len(g.view.Pending) > 0 {
 		return
 	}
-	if i := slices.IndexFunc(g.peers, func(p *peer) bool { return present(p) && g.view.Has(p.id) && !g.view.Counts(p.id) }); i >= 0 {
+	acknowledges := func(p *peer) bool { return g.ticks-p.spokeTick < deafTicks+g.slack && g.counts(p.id) } // One that is restarting does not.
+	// A promotion that could not be committed would keep that replica waiting for the silent voter, in spite of a recall.
+	if i := slices.IndexFunc(g.peers, func(p *peer) bool { return present(p) && g.view.Has(p.id) && !g.view.Counts(p.id) }); i >= 0 &&
+		g.backed(func(p *peer) bool { return acknowledges(p) && !p.lost }) {
 		g.proposeRoster(g.peers[i], false)
 		return
 	}
-	voting := g.backed(func(p *peer) bool { return present(p) && g.view.Counts(p.id) })
-	g.overruled = g.overruled && !voting
-	acknowledges := func(p *peer) bool { return g.ticks-p.spokeTick < deafTicks+g.slack && g.counts(p.id) } // One that is restarting does not.
+	voting := g.backed(func(p *peer) bool { return present(p) && g.near(p) && g.view.Counts(p.id) })
+	if voting {
+		g.obeyRoster()
+	}
 	if !g.backed(acknowledges) || g.ticks-g.flow.tick >= rollTicks {
 		return // A demotion could not be committed, and would still keep out the replica that comes back.
 	}
@@ -169,21 +173,39 @@ func (g *Group) tickRoster() {
 			return
 		}
 	}
-	if !g.openGate() {
+	if !g.openGate() && !(voting && g.renewProviso()) {
 		g.changeMembers()
 	}
 }
 
 func (g *Group) proposeRoster(p *peer, demoted bool) {
-	g.Propose(g.view.Settled.Roster.Demote(p.id, demoted).Entry())
+	next := g.view.Settled.Roster.Demote(p.id, demoted)
+	if demoted {
+		next.Proviso = g.newProviso()
+	}
+	g.Propose(next.Entry())
 }
 
 // stranded reports whether this replica could make a majority only with some that were demoted.
-// It may not take them: the silent voter may be alive, and tell a restart from an old disk that they do not count.
+// It may take them only by a recall, or a vouch.
 func (g *Group) stranded() bool {
 	if g.raft == nil || g.ticks-g.heardTick < quorumTicks {
 		return false
 	}
-	heard := func(p *peer) bool { return g.ticks-p.spokeTick < quorumTicks }
-	return g.counts(g.id) && g.backed(heard) && !g.backed(func(p *peer) bool { return heard(p) && g.counts(p.id) })
+	return g.counts(g.id) && g.backed(g.near) && !g.backed(func(p *peer) bool { return g.near(p) && g.counts(p.id) })
+}
+
+// near reports whether a peer has lately been heard, in raft or starting.
+func (g *Group) near(p *peer) bool {
+	return p != nil && g.ticks-max(p.spokeTick, p.callTick) < quorumTicks
+}
+
+// Whole reports whether every member is in touch with this leader.
+func (g *Group) Whole() bool {
+	for p := range g.members {
+		if !g.inTouch(p) {
+			return false
+		}
+	}
+	return true
 }

@@ -58,6 +58,7 @@ const (
 	Unfilled     Table = 'u' // Present from when it takes a seat on a chartered committee until it has caught up.
 	Vetted       Table = 'v' // Present once it has caught up under a release that votes to abort only on a saved refusal.
 	Retired      Table = 't' // The charter of each committee that has retired, which has no other row.
+	Register     Table = 'w' // What it keeps for each ledger, by the ledger's name.
 )
 
 // OfASeat are the tables that a committee leaves when it retires. Seats is last, so while that has its row some may be left.

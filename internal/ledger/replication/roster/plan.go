@@ -73,7 +73,7 @@ func (l Listing) Choose(now Roster, fit func(id uint64) bool) Roster {
 	if size > len(all) || rank(all[size-1]) >= unwanted {
 		size = len(now.Members)
 	}
-	return Roster{Serial: l.Serial, Revision: now.Revision, Descent: now.Descent}.with(all[:size]...)
+	return Roster{Serial: l.Serial, Revision: now.Revision, Descent: now.Descent, Proviso: now.Proviso}.with(all[:size]...)
 }
 
 // Towards returns the next roster on the way to another. Only the members that stay may lead during a change,

@@ -32,29 +32,49 @@ type Roster struct {
 	Serial   uint64   // Of the directory's entry by which they were chosen.
 	Revision uint64   // Of the format that the replicas may write. See Reads.
 	Descent  Descent
+	Proviso  *Proviso // Nil if its demotions cannot be recalled.
 }
 
 func (r *Roster) Code(c *wire.Coder) {
-	c.Fields(wire.List(&r.Members), &r.Serial, &r.Revision, &r.Descent)
+	c.Fields(wire.List(&r.Members), &r.Serial, &r.Revision, &r.Descent, wire.Optional(&r.Proviso))
 }
 
-// version is the first byte of a record in the log. The book's entries have lower ones.
-const version = 128
+// A Proviso says that a roster's demotions hold only until a quorum of some notaries have recalled them. It is never written to.
+type Proviso struct {
+	Ticket     uint64 // Chosen at random.
+	Registrars []string
+	Quorum     int
+}
 
-func init() { wire.Stored[entry]("ledger log entry that changes the roster", version) }
+func (p *Proviso) Code(c *wire.Coder) { c.Fields(&p.Ticket, &p.Registrars, &p.Quorum) }
+
+// version is the first byte of a record in the log.
+const version = bareVersion + 1
+
+func init() { wire.Stored[entry]("ledger log entry that changes the roster, with a proviso", version) }
 
 type entry struct{ Roster Roster }
 
 func (e *entry) Code(c *wire.Coder) { c.Fields(&e.Roster) }
 
 // Entry returns the data of a log entry that makes r the roster.
-func (r Roster) Entry() []byte { return wire.Encode(&entry{r}) }
+func (r Roster) Entry() []byte {
+	if r.Proviso == nil {
+		return wire.Encode(&bareEntry{bare(r)})
+	}
+	return wire.Encode(&entry{r})
+}
 
 // IsEntry reports whether a log entry is a roster, and so nothing to the book.
-func IsEntry(data []byte) bool { return len(data) > 0 && data[0] == version }
+func IsEntry(data []byte) bool {
+	return len(data) > 0 && (data[0] == version || data[0] == bareVersion)
+}
 
 // Decode reads such an entry.
 func Decode(data []byte) (Roster, error) {
+	if e := new(bareEntry); wire.Decode(data, e) == nil {
+		return Roster(e.Roster), Roster(e.Roster).Readable()
+	}
 	var e entry
 	if err := wire.Decode(data, &e); err != nil {
 		return e.Roster, err
@@ -169,6 +189,18 @@ func (v *View) Counts(id uint64) bool {
 // from when its demotion or its removal is committed, and only until a record that counts it is appended.
 func (v *View) Skips(id uint64) bool {
 	return !v.any(func(r Roster) bool { return r.Has(id) && !r.demotes(id) })
+}
+
+// Proviso returns the one under which all the demotions that bind can be recalled, or nil.
+func (v *View) Proviso() *Proviso {
+	p := v.Latest().Roster.Proviso
+	other := func(r Roster) bool {
+		return (r.Proviso == nil || r.Proviso.Ticket != p.Ticket) && slices.ContainsFunc(r.Members, func(m Member) bool { return m.Demoted })
+	}
+	if p == nil || v.any(other) {
+		return nil
+	}
+	return p
 }
 
 // Settle takes note that a record is committed.

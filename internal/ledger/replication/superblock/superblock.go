@@ -44,7 +44,7 @@ type Block struct {
 	Roster       roster.Record
 }
 
-func init() { wire.Stored[Block]("ledger replica's superblock", 1) }
+func init() { wire.Stored[Block]("ledger replica's superblock, with a proviso", 2) }
 
 func (b *Block) Code(c *wire.Coder) {
 	c.Fields(&b.Genesis, &b.Past, &b.Incarnations, &b.Confirmed, &b.Stays, &b.Roster)
@@ -85,7 +85,7 @@ func Founders(disk vfs.FS, dir string) []uint64 {
 }
 
 func write(disk vfs.FS, path string, b *Block) error {
-	data := wire.Encode(b)
+	data := encode(b)
 	data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 	if err := files.Replace(disk, path, append(data, data...)); err != nil {
 		return fmt.Errorf("saving the superblock: %w", err)
@@ -104,7 +104,7 @@ func read(disk vfs.FS, path string) (Block, error) {
 	for _, half := range [][]byte{file[:len(file)/2], file[len(file)/2:]} {
 		if n := len(half) - 4; n > 0 && crc32.ChecksumIEEE(half[:n]) == binary.BigEndian.Uint32(half[n:]) {
 			var b Block
-			if err := wire.Decode(half[:n], &b); err == nil {
+			if err := decode(half[:n], &b); err == nil {
 				return b, b.Roster.Roster.Readable()
 			} else if errors.Is(err, wire.ErrTooNew) {
 				return b, err
