@@ -33,7 +33,7 @@ Y reads the same bytes in both, and X has heard the same. So they go on in the s
 | 10 to 12 | votes, and acknowledges | is elected, and commits in place of the second record | |
 
 So a ledger can have unattended restarts beside a lost replica, or the swap, and not both. We kept the restarts. A replica stays lost for days, and any restart in that time meets the first case. The second needs two of three to be out at once,
-one of them for over 6 s. **This is the one case in which the ledger served before, and now waits.** It says within 3 s that it needs X or a vouch, and a vouched Y then counts Z until it has promoted it.
+one of them for over 6 s. **This is the one case in which the ledger served before, and now waits.** It says within 3 s that it needs X or a vouch, and a vouched Y then counts Z until it has promoted it. [Registrars](registrars.md) have since ended that wait.
 
 We looked for a way to have both, and built none of these:
 

@@ -69,6 +69,7 @@ func TestAWrongWordThatTheOtherMachinesAreOffMakesNoSecondLedger(t *testing.T) {
 	left := oldSite.moveInTurn(oldSite.replicas[:2])
 	newSite.moveInTurn(newSite.replicas[:2])
 	newSite.sever(newSite.replicas[2])
+	newSite.setRegistrarsDown(true)
 	for _, h := range oldSite.replicas[:2] {
 		oldSite.kill(h)
 	}
@@ -87,5 +88,40 @@ func TestAWrongWordThatTheOtherMachinesAreOffMakesNoSecondLedger(t *testing.T) {
 	}
 	if confirmed != 1 {
 		t.Errorf("two thirds of an account's balance was spent at %d sites", confirmed)
+	}
+}
+
+// The copies are made just after a head was lodged, and the ledger dies before it lodges the next.
+func TestALedgerWhoseDisksGoBackByUnderASecondServesNoOldBalance(t *testing.T) {
+	bugs.Open(t, 7920, bugs.Always)
+	c := newCluster(t, 3, 0).up()
+	c.pass(2 * time.Second)
+	c.pay(1)
+	old := c.backUp()
+	c.pay(1)
+	c.kill(c.hosts["wallet"])
+	c.goBack(old)
+	c.member("operator").do(&protocol.GetBalance{Account: "1"}, func(r *protocol.Reply) {
+		if b, ok := r.Body.(*protocol.Balance); ok && b.Available != opening-2 {
+			t.Errorf("the ledger confirmed two transfers, and now has %d", opening-b.Available)
+		}
+	})
+	c.pass(30 * time.Second)
+}
+
+func TestASoundMajorityServesUnattendedThoughTheThirdNeverReturnsFromAPowerCut(t *testing.T) {
+	bugs.Open(t, 7921, bugs.Always)
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.pass(2 * time.Second)
+	for _, h := range c.replicas {
+		c.powerOff(h, 0)
+	}
+	for _, h := range c.replicas[:2] {
+		c.start(h)
+	}
+	unanswered := c.unanswered("wallet", "1")
+	if c.pass(time.Minute); unanswered() {
+		t.Error("two sound replicas of three have been in touch for a minute, and a transfer has no answer")
 	}
 }

@@ -1,45 +1,22 @@
-# 2412. A ledger that has gone back serves on while all its witnesses are down, and a repeated order can then pay twice
+# 2412. A ledger that has gone back serves on while all its callers are down, and a repeated order can then pay twice
 
-- State: open
+- State: fixed
 - Class: A
-- Takes: a majority of a ledger's disks put back with no restore, while every member that saw the lost changes is down or has forgotten them
-- Found by: a review
-- Tests: `TestAKeyPaysOnceThoughItsLedgerGoesBackWhileEveryWitnessIsDown`, `TestARepeatThatPaysWhileEveryWitnessIsDownIsListedOnceOneReturns`, `TestAWitnessThatReturnsLateStopsTheLedger`, `TestAWitnessThatReturnsAfterAFailoverWithAStolenKeysHeadIsNamed`
+- Takes: a majority of a ledger's disks put back with no restore, while every caller that saw the lost changes is down or has forgotten them
+- Found by: a review (K12)
+- Tests: `TestAKeyPaysOnceThoughItsLedgerGoesBackWhileEveryWitnessIsDown`, `TestALedgerThatHasGoneBackServesNobodyHoweverLateItsRegistrarsAnswer`, `TestAfterAPowerCutAQuorumOfRegistrarsOrEveryCallerOrTheOperatorIsEnough`, `TestARegistrarThatForgesAHeadStopsNothing`, `TestRestartsInTurnNeedNoRegistrar`
 
-**How it shows.** This is item K12 of a review. A ledger whose disks have all gone back serves on while every member that saw the lost changes is down, and stops only when one returns. A false `--old-machines-off` makes a second ledger, which serves until a member shows it the other's head.
+**How it showed.** A whole site was put back from snapshots, with its wallet, while the one connector that had seen a payment was down. The ledger had forgotten the key, so an order of 100 paid its receiver 200, in both modes.
 The item's other two cases were [bug 2782](2782-heads-that-proved-nothing.md).
 
-**This is a way in which a key can pay twice with no waiver by the operator.** The ledger has forgotten the key, so a repeat is a new order. The wallet must have lost its `heads` too, as it does when a whole site is put back from snapshots, and every connector that watches the ledger must be down or have lost its own.
+**Cause.** Only callers kept heads, and a start waited only 1.5 s for them.
 
-**Cause.** Only callers can tell, and a start waits only 1.5 s for them.
+**The fix.** A leader also lodges its heads with up to seven notaries, its [registrars](../registrars.md). After a start of every replica it serves nothing but connectors' claims and reads until a quorum of those have answered, or every caller has, or the operator vouches.
 
-**Why it is hard to fix.** Take two runs, in each of which the member W is down at the end.
+**What failed.** We once made the wait last until the wallet and every connector had spoken. One dead connector then stranded everybody after a power cut, and nearly 70 tests failed. To sync each head before confirming it [robs a connector](../registrars.md#what-no-rule-can-do) when the notaries are down.
 
-1. The disks are copied. The ledger confirms a payment to W. W dies, and the replicas start on the copies.
-2. The replicas lose power at the instant of that copy. W dies, and they start again.
+**Cost.** A message a second to each registrar. After a power cut of all its replicas, a ledger with a caller down now takes no new payment until a quorum of its registrars are back.
 
-Every disk, and every member that is up, is the same in both. So a ledger that waits in the first run waits in the second, for ever if W is gone. One dead connector would then strand everybody's escrows after a power cut, which the brief forbids.
-Likewise, machines that are off look just like machines that are frozen. The first run has a majority of old disks, and the brief counts as saved only what a majority holds.
+**Why it was missed.** It was known. The simulator, `lab/life` and `lab/check` put back only a minority of disks, or leave a caller up that remembers.
 
-A payment to another ledger leaves traces there, and with its notaries, so for that payment the two runs differ while those are up. To use that, every start after a power cut would have to wait for every other ledger, and the argument then applies to one of those that is down.
-A way out is to sync each head with outside witnesses before it is confirmed. That is the same as more replicas, and fails in the same way when a majority of those go back too.
-
-**What the user sees.** When a witness returns, the ledger stops, and says that it has gone back. The operator restores it from its own disk, and the restore names the lost window. The connector of the first payment is then listed as a `blocked` break, "its key has paid again since", which the operator settles.
-If the witness's head [no longer counts](../which-heads-count.md#what-no-rule-can-do), since its key was stolen or removed, the ledger refuses only that member and raises `RelayLedgerDoubted`. The operator then restores with `--lost-since`.
-If every witness has forgotten, no record of the loss is left, and nothing is listed.
-
-**What to do.** Put the voters at [three sites](../../docs/guides/ledger.md#choose-three-sites). Never start a replica on an old snapshot unless the others are sound: give the snapshot to `relay ledger restore`.
-
-**What was tried.** We made the wait last until the wallet and every connector had spoken. Nearly 70 of the ledger's tests then failed, among them `TestBothSurvivorsComeBackFromAPowerCut`.
-
-**An independent review** found, by reasoning, that the argument holds while there are no outside witnesses. It corrected our claim that no promise covers the first run. Promises 3, 7 and 14 now name this bug.
-
-**A weaker refusal exists, and is not enough.** After a start of every replica, the ledger could refuse only *new* payments until each member had spoken or been waived, and go on settling. That would strand nothing, and would keep a repeat from paying before the waiver.
-But to settle is to answer: it would refund at its expiry an escrow that the lost history had executed, and give the old balances. And with hundreds of connectors one is always down, so every power cut would need an operator, whose waiver would soon be a habit. It was not built.
-Nor was a check of the files' inode numbers, which would tell a copied folder but not a snapshot of the disk.
-
-## What is left to do
-
-**What to try.** The argument shows that a fix costs availability, and not that there is none. After a start of all replicas, serve nothing until the wallet and the connectors have answered, or 2f+1 notaries that sync each head. A loss would then need other firms' disks to go back too.
-
-**The tests.** In the marked test an order of 100 pays its receiver 200, in both modes. The unmarked tests pass, and keep the harm from growing.
+**What is left** is [7920](7920-a-loss-that-no-registrar-heard-of.md): a loss that no registrar has heard of.

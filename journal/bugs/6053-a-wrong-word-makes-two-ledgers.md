@@ -4,11 +4,14 @@
 - Class: A
 - Takes: copies of a majority's disks that are cut off from the rest, and the operator's word or a shared machine identity
 - Found by: a review (K5)
-- Tests: `TestAWrongWordThatTheOtherMachinesAreOffMakesNoSecondLedger`
+- Tests: `TestAWrongWordThatTheOtherMachinesAreOffMakesNoSecondLedger`, `TestOldMachinesThatAreWronglyVouchedForAreStoppedByTheRegistrars`
 
-**How it shows.** In the test two replicas of three have moved to a new site, which is then cut off. Their old machines are started with that flag, and each site lets the same account spend two thirds of its balance. The test plays each site as its own cluster.
-A clone that keeps its machine's identity needs no flag, as [the threat model](../../docs/threat-model.md#not-defended) says. That case has no test. One ledger stops when a member shows it the other's head, and what it confirmed is lost.
+**How it shows.** In the marked test two replicas of three have moved to a new site, which is then cut off from the old one and from the notaries. Their old machines are started with that flag, and each site lets the same account spend two thirds of its balance.
+A clone that keeps its machine's identity needs no flag, as [the threat model](../../docs/threat-model.md#not-defended) says. That case has no test.
 
-**Cause.** Only the replicas decide which of them serve, and two majorities that cannot reach each other look the same from within.
+**Cause.** Two majorities that cannot reach each other look the same from within.
 
-**What to try.** Have a majority take a lease from outside witnesses before it serves, so that only one can. The witnesses of [bug 2412](2412-a-ledger-that-went-back-serves-on.md) could give it.
+**What has been mended.** If the running ledger has lodged with its [registrars](../registrars.md) anything that the copies lack, the second ledger stops before it serves, as the unmarked test shows. If the copies lack nothing, the second takes the registrars over. By our reading the first then stops when it next lodges a head, and loses what it confirmed until then.
+
+**Why the rest stays.** To the old site, a new site that is cut off looks just like one that is off, and it must serve in the second case. So the new site would have to stop whenever it cannot reach the registrars, by a lease or with each commit.
+We built the latter, and [an honest connector lost a universal payment](../registrars.md#what-no-rule-can-do) when the notaries were killed. A lease stops the ledger in the same run. The brief has universal mode work without notaries.

@@ -1,15 +1,20 @@
 # 6120. A lone replica whose clock runs fast expires escrows early
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a ledger of one replica, and a time daemon that slews its clock ahead for minutes
 - Found by: a review (K12)
-- Tests: `TestALoneClockThatIsSlewedWithItsUptimeCutsShortNoEscrow`
+- Tests: `TestALoneClockThatIsSlewedWithItsUptimeCutsShortNoEscrow`, `TestARestartDoesNotBringBackTheTimeOfASlewedUptime`, `TestNotariesThatAreSilentOrSlowOrAMinorityDoNotUnseatALoneLeader`
 
-**How it shows.** In the test, a lone replica's clock and uptime both run a twelfth fast. After two minutes it is 9.6 s ahead. It has refunded an escrow that has 4.8 s left, and answers the payee's claim with `already_refunded`. A connector would lose that payment. The clock is by then far outside the ledger's published `skew`.
+**How it showed.** A lone replica's clock and uptime both ran a twelfth fast. After two minutes it was 9.6 s ahead. It had refunded an escrow that had 4.8 s left, and answered the payee's claim with `already_refunded`.
 
-**Cause.** Since [bug 1324](1324-many-small-steps.md), the replica compares its clock with its uptime, and asks its notaries only when those differ. A slew moves both.
+**Cause.** Since [bug 1324](1324-many-small-steps.md), the replica compared its clock with its uptime, and asked its notaries only when those differed. A slew moves both.
 
-**The fix to try.** Have a lone replica ask its notaries for the time every few seconds, and not only after a leap. Meanwhile, run three replicas.
+**The fix.** A lone leader asks up to seven notaries for the time once a second. It compares each answer with its own clock at the time of *asking*, so no delay can make a right clock seem ahead.
+If more than f say that it is ahead, and no more than f say otherwise, it stops as after a leap. It also erases its note of the boot, or a restart would believe the same uptime again.
 
-**Why it was missed.** The tests of clocks step them, and leave the uptime true.
+**A wrong guess.** We first let those answers through to the leader, which took them as a sign that callers could reach it. Three tests failed.
+
+**Cost.** Up to seven small messages a second, each way. At the fastest slew the clock can gain about 200 ms beyond the usual slack before the replica stops. While its notaries are down, or in a network with none, a slew still goes unseen: to stop then would make universal payments depend on notaries.
+
+**Why it was missed.** The tests of clocks stepped them, and left the uptime true.
