@@ -17,6 +17,6 @@ The item's other two cases were [bug 2782](2782-heads-that-proved-nothing.md).
 
 **Cost.** A message a second to each registrar. After a power cut of all its replicas, a ledger with a caller down now takes no new payment until a quorum of its registrars are back.
 
-**Why it was missed.** It was known. The simulator, `lab/life` and `lab/check` put back only a minority of disks, or leave a caller up that remembers.
+**Why it was missed.** It was not: it was known, and had been taken for a limit of the design.
 
 **What is left** is [7920](7920-a-loss-that-no-registrar-heard-of.md): a loss that no registrar has heard of.

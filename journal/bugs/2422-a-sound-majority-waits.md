@@ -15,6 +15,6 @@ That holds for three voters and for five, and whether Z was cut off, restarts, o
 
 **Cost.** A restart beside a demoted replica takes a round trip to the registrars, with a sync. If they fail within 6 s before that restart, it waits for them, for the demoted replica or for a vouch.
 
-**Why it was missed.** It was known. The simulator and `lab/life` keep a second replica from failing while one is out.
+**Why it was missed.** It was not: it was known, and had been taken for a limit of the design.
 
 **What is left** is [7921](7921-a-majority-that-restarts-waits-for-the-third.md), which has this page's other two cases.
