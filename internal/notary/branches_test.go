@@ -23,6 +23,8 @@ const nobody = -1
 // A forest is real cores over a log that forks at will. It fails the test if all the signatures that
 // were ever sent, whether or not they arrived, would with the liar's make both certificates of a payment.
 type forest struct {
+	withholdsRulings bool // Its liar does.
+
 	*story
 	branches []*branch
 	on       []*branch // The one that each member's log follows.

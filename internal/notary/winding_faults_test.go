@@ -135,3 +135,25 @@ func TestNoRulingIsSealedBeforeItsDeadline(t *testing.T) {
 		t.Error("it has a certificate")
 	}
 }
+
+// One sound member saw the acceptance. The liar adds its yes for some, denies it to the rest, and signs nothing.
+func TestSoundMembersThatAreToldDifferentThingsSignOneRuling(t *testing.T) {
+	for _, told := range []string{"n1", "n2", "n1 n2", "n2 n3"} {
+		f := newForest(t, 4, 0)
+		f.stall()
+		p := f.due("p")
+		f.answer(p, true, 1)
+		f.grow(time.Second)
+		f.testify(func(to string, terms protocol.Terms) (t windup.Testimony) {
+			if strings.Contains(told, to) {
+				t.Acceptance = proofOf(f.submit(terms, true))
+			}
+			return t
+		})
+		f.withholdsRulings = true
+		f.windUp(1, 2, 3)
+		if !f.certifies(p, 30*time.Second) {
+			t.Errorf("with a yes for %s it gets no certificate: %+v", told, f.seat(1).Locked)
+		}
+	}
+}

@@ -57,7 +57,9 @@ func (f *forest) testify(say func(to string, terms protocol.Terms) windup.Testim
 			t := say(from, q.Terms)
 			_, statement := f.rulingOn(protocol.Verdict{Payment: q.Terms.ID(), Execute: t.Acceptance != nil})
 			t.Committee, t.Payment, t.Round, t.Life = f.committee.ID(), q.Terms.ID(), q.Round, cmp.Or(t.Life, protocol.Hash{1})
-			t.Signature = new(f.keys[liar].Sign(statement))
+			if !f.withholdsRulings {
+				t.Signature = new(f.keys[liar].Sign(statement))
+			}
 			f.send(liar, from, &t)
 		}
 		return tamper(from, to, m)

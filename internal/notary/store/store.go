@@ -54,6 +54,7 @@ const (
 	LastSigned   Table = 'l' // What it last signed.
 	Frozen       Table = 'z' // Present once its operator has wound the committee up.
 	Rulings      Table = 'r' // The verdicts that it has signed since.
+	Parts        Table = 'y' // What it has said towards agreeing on those.
 	Deserted     Table = 'd' // Present once more than f others have said that they are frozen.
 	Unfilled     Table = 'u' // Present from when it takes a seat on a chartered committee until it has caught up.
 	Vetted       Table = 'v' // Present once it has caught up under a release that votes to abort only on a saved refusal.
@@ -64,7 +65,7 @@ const (
 // OfASeat are the tables that a committee leaves when it retires. Seats is last, so while that has its row some may be left.
 var OfASeat = []Table{
 	Foundings, Beginnings, Observations, Held, Pages, Mended, Seals, Index, Runs, Bundles,
-	Checkpoints, Blocks, Ends, Journal, LastSigned, Frozen, Rulings, Deserted, Unfilled, Vetted, Seats,
+	Checkpoints, Blocks, Ends, Journal, LastSigned, Frozen, Rulings, Parts, Deserted, Unfilled, Vetted, Seats,
 }
 
 // Key names a committee's row. Rows sort by their numbers.

@@ -11,6 +11,7 @@ import (
 var (
 	errForked   = errors.New("f+1 members have filed each verdict")
 	errUnsigned = errors.New("too few other members have signed the same verdict")
+	errUnagreed = errors.New("too few other members take part in agreeing on a verdict")
 	errNoSpace  = errors.New("this member's disk is too full to record a verdict")
 )
 

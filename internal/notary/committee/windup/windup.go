@@ -1,7 +1,7 @@
 // Package windup decides the payments of a committee whose log is lost, from what its members' disks hold.
 //
 // Each member is frozen on its operator's word: it files no page and makes no observation, ever again. For each payment that
-// a ledger asks about, it gathers the others' testimony, applies the rule, syncs the result, and signs it.
+// a ledger asks about, it gathers the others' testimony, applies the rule, agrees with the others, syncs the result, and signs it.
 // A quorum's signatures are an ordinary seal. A member signs one verdict for a payment, so no two of these seals conflict,
 // whatever a liar tells whom. lab/models/fork.pml checks that none conflicts with an earlier certificate.
 package windup
@@ -87,8 +87,13 @@ type matter struct {
 	leans           bool   // In this round.
 	needs, shown    uint64 // The sets of members for whose yes it would like an exhibit, and has seen one.
 
+	agreement
+	acceptance *protocol.Proof
+	part       Part // Its own, as far as that is durable.
+	wanted     bool // Another member has asked since the last round, and has yet to rule.
+
 	ruling     *ruling
-	signatures []*protocol.Signature // Those that are good. Its own is there once the ruling is durable.
+	signatures []*protocol.Signature // Each is good for what its member has ruled. Its own is there once the ruling is durable.
 }
 
 // New returns a winding with nothing open. The member's freeze must be durable.
@@ -96,7 +101,7 @@ func New(m Member) *Winding {
 	return &Winding{
 		Member: m, id: m.Committee.ID(), lives: make([]protocol.Hash, len(m.Names)),
 		open: map[protocol.PaymentID]*matter{}, held: map[string]int{},
-		answers:  flow.Limit{PerSecond: 4 * perRound, Burst: 8 * perRound},
+		answers:  flow.Limit{PerSecond: 10 * perRound, Burst: 20 * perRound},
 		exhibits: flow.Limit{PerSecond: 2 * searchBytes, Burst: 4 * searchBytes},
 	}
 }
@@ -118,6 +123,14 @@ func (w *Winding) take(caller string, terms *protocol.Terms) *matter {
 	m := &matter{id: id, terms: *terms, opener: caller, number: w.opened, signatures: make([]*protocol.Signature, len(w.Names))}
 	w.open[id], w.queue = m, append(w.queue, m)
 	w.held[caller]++
+	m.agreement = newAgreement(len(w.Names), w.Place)
+	if row := w.Disk.Get(store.Parts.PaymentKey(w.id, id, terms.Deadline)); row != nil {
+		var part Part
+		mustDecode(row, &part)
+		m.hear(w.Place, part.Rounds)
+		m.learn(part.Acceptance)
+		w.AfterSync(func() { m.part = part })
+	}
 	if r := w.load(id, terms.Deadline); r != nil {
 		w.adopt(m, r)
 	}
@@ -150,10 +163,14 @@ func (w *Winding) load(id protocol.PaymentID, deadline protocol.Instant) *ruling
 		return nil
 	}
 	r := new(ruling)
-	if err := wire.Decode(row, r); err != nil {
+	mustDecode(row, r)
+	return r
+}
+
+func mustDecode(row []byte, v wire.Value) {
+	if err := wire.Decode(row, v); err != nil {
 		panic(err) // The member stored it itself, under the store's checksums.
 	}
-	return r
 }
 
 // testify counts a ruling as a page. One with a seal is on f+1 sound disks too, and those who rule later must follow it,
@@ -187,7 +204,7 @@ func (w *Winding) Chores(steady, wall protocol.Instant) {
 	for _, m := range w.queue {
 		w.review(m)
 		switch {
-		case m.askers == nil && m.signatures[w.Place] != nil && m.begun > 2: // The member that asked has had its chance.
+		case m.askers == nil && !m.wanted && m.signatures[w.Place] != nil && m.begun > 2: // The member that asked has had its chance.
 			w.close(m)
 		case w.open[m.id] != m:
 		case len(taken) < perRound && m.terms.Deadline < wall:
@@ -217,8 +234,10 @@ func (w *Winding) review(m *matter) {
 	if m.waited++; !h.mayAbort() {
 		m.waited = 0
 	}
-	execute, why := h.rule()
-	if !execute || !m.leans {
+	executes, why := h.rule()
+	if len(m.own().rounds) > 0 {
+		why = cmp.Or(why, errUnagreed)
+	} else if !executes || !m.leans {
 		why = cmp.Or(why, errNoSpace)
 	}
 	if m.reviewed == 0 && m.askers != nil {
@@ -232,18 +251,20 @@ func (w *Winding) beginRound(m *matter) {
 	w.rounds++
 	m.round, m.lives = protocol.Digest("round of inquiry", &w.Life, &w.rounds), slices.Clone(w.lives)
 	m.said, m.leans = make([]*Testimony, len(w.Names)), m.waited >= patience
-	if m.ruling == nil {
+	wanted := m.wanted
+	if m.wanted = false; m.ruling == nil {
+		m.ticks++
 		if own := w.Holds(m.id, m.terms.Deadline); own != nil {
 			m.said[w.Place], own.Leans = own, m.leans
 		}
 		w.deliberate(m)
 		w.search.add(w.Place, m.id, m.needs)
-	} else if m.askers == nil {
+	} else if m.askers == nil && !wanted {
 		return
 	}
 	for member, name := range w.Names {
 		if member != w.Place {
-			w.Out.Send(name, &Inquiry{m.terms, m.round, m.leans, m.needs})
+			w.Out.Send(name, &Inquiry{m.terms, m.round, m.leans, m.needs, m.ruling == nil})
 		}
 	}
 }
@@ -267,7 +288,8 @@ func (w *Winding) Inquire(steady protocol.Instant, from int, q *Inquiry) {
 	}
 	t.Committee, t.Payment, t.Round, t.Life = w.id, id, q.Round, w.Life
 	if m != nil {
-		t.Signature, t.Leans = m.signatures[w.Place], m.leans
+		t.Signature, t.Leans, t.Part = m.signatures[w.Place], m.leans, m.part
+		m.wanted = m.wanted || q.Undecided
 		if m.begun > 0 && m.said[from] != nil && !q.Leans {
 			m.said[from].Leans = false
 		}
@@ -284,57 +306,111 @@ func (w *Winding) Hear(steady protocol.Instant, from int, t *Testimony) {
 		return
 	}
 	w.lives[from] = t.Life
-	switch {
-	case m.ruling != nil:
-		if t.Signature != nil && m.signatures[from] == nil && w.Committee.Members[from].Key.Signed(w.statement(m), *t.Signature) {
-			m.signatures[from] = t.Signature
-			w.seal(m)
-		}
-	case t.Round != m.round, t.Life != m.lives[from], t.Life == protocol.Hash{}:
-	case t.Acceptance == nil || m.terms.Accepted(t.Acceptance):
+	if m.acceptance == nil && t.Part.Acceptance != nil && m.terms.Accepted(t.Part.Acceptance) {
+		m.learn(t.Part.Acceptance)
+	}
+	m.hear(from, t.Part.Rounds)
+	w.hearRuling(m, from, t.Signature)
+	if m.ruling == nil && t.Round == m.round && t.Life == m.lives[from] && t.Life != (protocol.Hash{}) && (t.Acceptance == nil || m.terms.Accepted(t.Acceptance)) {
 		m.said[from] = t
-		w.deliberate(m)
+	}
+	w.deliberate(m)
+}
+
+func (w *Winding) hearRuling(m *matter, from int, signature *protocol.Signature) {
+	if signature == nil || m.signatures[from] != nil && *m.signatures[from] == *signature {
+		return
+	}
+	for _, verdict := range []choice{abort, execute} {
+		if w.Committee.Members[from].Key.Signed(w.statement(m, verdict), *signature) {
+			m.signatures[from], m.voices[from].ruled = signature, verdict
+			w.seal(m)
+			return
+		}
 	}
 }
 
-func (w *Winding) deliberate(m *matter) {
-	execute, err := hear(w.Committee.F(), w.Names, m.said, m.shown).rule()
-	if err != nil || execute && m.leans {
-		return
+// learn takes an acceptance that is known to be good, or nil.
+func (m *matter) learn(acceptance *protocol.Proof) {
+	if acceptance != nil {
+		m.acceptance, m.known = acceptance, either
 	}
-	if !m.said[w.Place].known() && !w.Affords(m.opener) {
-		return
-	}
-	r := new(ruling)
+}
+
+// proposal is the verdict that the rule gives on this round's testimony, or none.
+func (w *Winding) proposal(m *matter) choice {
 	for _, t := range m.said {
-		if execute && t != nil && t.Acceptance != nil {
-			r.Acceptance = t.Acceptance
+		if t != nil {
+			m.learn(t.Acceptance)
 		}
 	}
-	w.Disk.Write(store.Change{Key: store.Rulings.PaymentKey(w.id, m.id, m.terms.Deadline), Value: wire.Encode(r)})
-	w.adopt(m, r)
+	switch executes, err := hear(w.Committee.F(), w.Names, m.said, m.shown).rule(); {
+	case m.ruling != nil, err != nil, executes && m.leans:
+		return 0
+	case executes:
+		return execute
+	}
+	return abort
+}
+
+// deliberate takes the agreement as far as it can go, and tells the others once that is durable.
+func (w *Winding) deliberate(m *matter) {
+	own := m.own()
+	first := len(own.rounds) == 0 && m.ruling == nil
+	if !m.advance(w.proposal(m)) {
+		return
+	}
+	if first && !m.said[w.Place].known() && !w.Affords(m.opener) {
+		*own = voice{}
+		return
+	}
+	part := Part{slices.Clone(own.rounds), m.acceptance}
+	w.Disk.Write(store.Change{Key: store.Parts.PaymentKey(w.id, m.id, m.terms.Deadline), Value: wire.Encode(&part)})
+	if own.ruled != 0 && m.ruling == nil {
+		r := new(ruling)
+		if own.ruled == execute {
+			r.Acceptance = m.acceptance
+		}
+		w.Disk.Write(store.Change{Key: store.Rulings.PaymentKey(w.id, m.id, m.terms.Deadline), Value: wire.Encode(r)})
+		w.adopt(m, r)
+	}
+	w.AfterSync(func() {
+		m.part = part
+		for member, name := range w.Names {
+			if member != w.Place {
+				w.Out.Send(name, &Testimony{Committee: w.id, Payment: m.id, Life: w.Life, Signature: m.signatures[w.Place], Part: part})
+			}
+		}
+	})
 }
 
 // adopt signs a ruling that is in the store, once no power cut can take it away.
 func (w *Winding) adopt(m *matter, r *ruling) {
 	m.ruling, m.stuck, m.needs, m.begun = r, nil, 0, min(m.begun, 1)
+	if m.own().ruled = abort; r.Acceptance != nil {
+		m.own().ruled = execute
+		m.learn(r.Acceptance)
+	}
 	w.AfterSync(func() {
-		m.signatures[w.Place] = new(w.Key.Sign(w.statement(m)))
+		m.signatures[w.Place] = new(w.Key.Sign(w.statement(m, m.own().ruled)))
 		w.seal(m)
 	})
 }
 
 // statement is that of a page with one verdict, at a height that no block has.
-func (w *Winding) statement(m *matter) protocol.Hash {
-	leaf, seal := m.ruling.leaf(m.id), protocol.Seal{Committee: w.id}
-	return seal.Statement(leaf.Verdict().Leaf())
+func (w *Winding) statement(m *matter, verdict choice) protocol.Hash {
+	seal := protocol.Seal{Committee: w.id}
+	return seal.Statement(protocol.Verdict{Payment: m.id, Execute: verdict == execute}.Leaf())
 }
 
 // seal answers those who asked, if a quorum has signed.
 func (w *Winding) seal(m *matter) {
+	if m.ruling == nil {
+		return
+	}
 	verdicts := &protocol.Verdicts{Seal: protocol.Seal{Committee: w.id}, Leaves: []protocol.Leaf{m.ruling.leaf(m.id)}}
 	for member, signature := range m.signatures {
-		if signature != nil {
+		if signature != nil && m.voices[member].ruled == m.own().ruled {
 			verdicts.Seal.Votes = append(verdicts.Seal.Votes, protocol.Vote{Member: member, Signature: *signature})
 		}
 	}
