@@ -70,7 +70,7 @@ We considered a command for the switch, which would keep a way back after the la
 
 - **A leader that dies while a change is pending** needs a majority of the old members to replace it. If a spare is just taking over, that is both the others, so for a few milliseconds the ledger is as fragile as it was before.
 - **A spare does not know its site,** and the first by name is chosen.
-- **An entry that drops a voter outright** works only while a majority of the rest stay up. The command takes two steps for that reason, and nothing enforces them on an entry that is edited by hand. That is [bug 6400](bugs/6400-a-dropped-voter-stops-the-ledger.md).
+- **An entry that drops a voter outright** works only while a majority of the rest stay up. The command takes two steps for that reason, and nothing enforces them on an entry that is edited by hand. That was [bug 6400](bugs/6400-a-dropped-voter-stops-the-ledger.md), and running replicas now keep their links with such a voter until it has lost its vote.
 - **A newcomer's archive** fills from its peers in the background, and its vote does not wait for that.
 - [Bug 313](bugs/313-cut-off-starting-twin.md) can now be avoided, by giving a successor a new name, but is not closed. Nor are 436 and 1325.
 

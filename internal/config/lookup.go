@@ -101,6 +101,19 @@ func (d *Directory) findIdentified(identity protocol.PublicKey) (first *Member) 
 	return first
 }
 
+// Keeping returns a signed directory in which Member and Holder also find some that it no longer lists.
+func (d *Directory) Keeping(former []*Member) *Directory {
+	if len(former) == 0 {
+		return d
+	}
+	wider := *d
+	wider.forget(true)
+	for _, m := range former {
+		wider.byName[m.Name], wider.byKey[m.Key] = m, m
+	}
+	return &wider
+}
+
 // Is reports whether name is a member with this role.
 func (d *Directory) Is(name string, role Role) bool {
 	m := d.Member(name)

@@ -85,10 +85,18 @@ type operated struct {
 	bare    Core // Without the world's Wrap.
 	mesh    *link.Mesh
 	tracing bool
+
+	// These are a replica's.
+	ledger  string
+	network *config.Directory
+	leavers []*config.Member
 }
 
 func (s *Shell) operate(core Core, mesh *link.Mesh) Core {
-	o := &operated{Core: core, bare: core, mesh: mesh}
+	o := &operated{Core: core, bare: core, mesh: mesh, network: s.config.Network}
+	if self := s.config.Self(); self != nil {
+		o.ledger = self.Ledger
+	}
 	if s.world.Wrap != nil {
 		o.Core = s.world.Wrap(core)
 	}
@@ -110,7 +118,7 @@ func (s *Shell) operate(core Core, mesh *link.Mesh) Core {
 // relink has the links follow a new configuration.
 func (o *operated) relink(now protocol.Instant, c *config.Node) {
 	deliver := func(from string, input any) { o.Core.Step(now, from, input) }
-	o.mesh.SetDirectory(c.Network, deliver)
+	o.mesh.SetDirectory(o.keepLeavers(c.Network), deliver)
 	o.mesh.SetKey(c.Key, deliver)
 }
 
@@ -130,6 +138,9 @@ func (o *operated) Step(now protocol.Instant, from string, input any) {
 }
 
 func (o *operated) Ready(now protocol.Instant) Effects {
+	if o.leaverIsDone() {
+		o.mesh.SetDirectory(o.keepLeavers(o.network), func(from string, input any) { o.Core.Step(now, from, input) })
+	}
 	effects := o.Core.Ready(now)
 	o.tracing = Tracing()
 	if o.tracing {

@@ -1,13 +1,17 @@
 # 6400. An entry that drops a voter outright can stop the ledger
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: a ledger's entry that is signed without `relay ledger replicas`, and one replica that is down
 - Found by: a review (K40)
-- Tests: `TestAnEntryThatDropsAVoterAndOneFaultDoNotStopTheLedger`
+- Tests: `TestAnEntryThatDropsAVoterAndOneFaultDoNotStopTheLedger`, `TestAnEntryThatDropsTheLeaderAndOneFaultDoNotStopTheLedger`
 
-**How it shows.** One of three replicas is down, and the ledger serves. An entry that leaves out a second is signed and installed. In the test the ledger then confirms nothing for the 30 s that we wait, though two of its three voters are running.
+**How it showed.** One of three replicas was down, and the ledger served. An entry that left out a second was signed and installed. The ledger then confirmed nothing for the 30 s that we waited, though two of its three voters were running.
 
-**Cause.** A replica's links end as soon as it leaves the entry, and the ledger needs its vote until the change of members has committed. `relay ledger replicas --remove` takes [two steps](../membership.md) for that reason, and nothing holds another entry to them.
+**Cause.** A replica's links ended as soon as it left the entry, and the ledger needs its vote until the change of members has committed. `relay ledger replicas --remove` takes [two steps](../membership.md) for that reason, and nothing holds another entry to them.
 
-**The fix to try.** Keep the links between replicas until the roster has let the voter go, unless its key is revoked. To refuse the entry is not enough: every other member takes it, and a node that has missed the first step sees the same jump.
+**The fix.** The replicas keep their links with such a voter until the roster has let it go, unless its key is revoked. If it leads, it hands over at once, since no caller can reach it.
+
+**Turned down.** To refuse the entry is not enough: every other member takes it, and a node that has missed the first step sees the same jump.
+
+**Cost.** A key that is dropped and not revoked is heard by the other replicas for as long as it has a vote. They keep it only in memory, so if either of the two that are left restarts meanwhile, the ledger waits for the third, or for an entry that lists the second again.

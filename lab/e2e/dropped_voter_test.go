@@ -9,13 +9,23 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 // Two of the ledger's three voters are up throughout. A node may refuse the entry.
 func TestAnEntryThatDropsAVoterAndOneFaultDoNotStopTheLedger(test *testing.T) {
-	bugs.Open(test, 6400, bugs.Always)
+	slow.Test(test)
+	dropVoter(test, "A/2", "A/0")
+}
+
+// The first replica leads as a rule, and its callers can no longer reach it.
+func TestAnEntryThatDropsTheLeaderAndOneFaultDoNotStopTheLedger(test *testing.T) {
+	slow.Test(test)
+	dropVoter(test, "A/0", "A/2")
+}
+
+func dropVoter(test *testing.T, dropped, kept string) {
 	t := newTerminal(test)
 	t.write("network.json", strings.Replace(expelledMemberNetwork, `"replicas": 1`, `"replicas": 3`, 1))
 	t.run("relay init network.json")
@@ -33,10 +43,10 @@ func TestAnEntryThatDropsAVoterAndOneFaultDoNotStopTheLedger(test *testing.T) {
 
 	draft, err := config.Safe(filepath.Join(n.Dir, local.SafeFolder)).Open("A", n.Directory.Signed.Firm("A").Entry)
 	t.check(err)
-	draft.Remove("A/2")
+	draft.Remove(dropped)
 	t.check(config.WriteJSON(filepath.Join(t.dir, "entry.json"), config.Entries{Format: config.Format, Directory: protocol.Directory{Entries: []protocol.Entry{draft.Sign()}}}))
 	t.run("relay directory add entry.json --directory relay-net/directory.json --identities relay-net/identities")
-	t.try("relay admin reload " + n.Path("A/0", local.ConfigFile))
+	t.try("relay admin reload " + n.Path(kept, local.ConfigFile))
 	time.Sleep(2 * time.Second) // The entry spreads.
 	if err := commit("A:2"); err != nil {
 		t.Errorf("the ledger has stopped: %v", err)

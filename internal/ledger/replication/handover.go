@@ -2,6 +2,7 @@ package replication
 
 import (
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -76,8 +77,11 @@ func (g *Group) hastenHeir() {
 	}
 }
 
-// tickHandover goes back to work if raft has given the handover up.
+// tickHandover goes back to work if raft has given the handover up. No caller can reach a leader that has left the directory, so that does not wait to lose its vote.
 func (g *Group) tickHandover() {
+	if g.Leading() && !slices.Contains(g.Listed.All, g.Self) {
+		g.handOver(g.view.Latest().Roster)
+	}
 	if g.heir != nil && (!g.leading || g.raft.BasicStatus().LeadTransferee == raft.None) {
 		g.heir = nil
 	}

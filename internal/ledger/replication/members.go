@@ -25,6 +25,9 @@ var (
 // Size is how many members the ledger has.
 func (g *Group) Size() int { return len(g.view.Settled.Roster.Members) }
 
+// HasMember reports whether a replica is one, by any roster that binds.
+func (g *Group) HasMember(name string) bool { return g.view.Has(roster.ID(name)) }
+
 // Alone reports whether that is one.
 func (g *Group) Alone() bool { return g.Size() == 1 }
 
