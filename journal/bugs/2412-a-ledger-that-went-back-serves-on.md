@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a majority of a ledger's disks put back with no restore, while every caller that saw the lost changes is down or has forgotten them
 - Found by: a review (K12)
-- Tests: `TestAKeyPaysOnceThoughItsLedgerGoesBackWhileEveryWitnessIsDown`, `TestALedgerThatHasGoneBackServesNobodyHoweverLateItsRegistrarsAnswer`, `TestAfterAPowerCutAQuorumOfRegistrarsOrEveryCallerOrTheOperatorIsEnough`, `TestARegistrarThatForgesAHeadStopsNothing`, `TestRestartsInTurnNeedNoRegistrar`
+- Tests: `TestAKeyPaysOnceThoughItsLedgerGoesBackWhileEveryWitnessIsDown`, `TestALedgerThatHasGoneBackServesNobodyHoweverLateItsRegistrarsAnswer`, `TestAfterAPowerCutAQuorumOfRegistrarsOrEveryCallerOrTheOperatorIsEnough`, `TestARegistrarThatForgesAHeadStopsNothing`, `TestRestartsInTurnNeedNoRegistrar`, `TestNotariesStopALedgerThatHasGoneBackWhileItsCallersAreDown`
 
 **How it showed.** A whole site was put back from snapshots, with its wallet, while the one connector that had seen a payment was down. The ledger had forgotten the key, so an order of 100 paid its receiver 200, in both modes.
 The item's other two cases were [bug 2782](2782-heads-that-proved-nothing.md).

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: two ordinary faults
 - Found by: a review (K22)
-- Tests: `TestASoundMajorityServesUnattendedThoughOneOfItWasDemoted`, `TestADemotedReplicaStandsInForAVoterWithinTheFailoverOfAFragileLedger`, `TestAnOldDiskFromBeforeARecallDoesNotSkipTheReplicaThatWasRecalled`, `TestOnlyOneOfTwoVotersHasADemotionRecalled`, `TestAVoterRestartsThoughTheReplicaThatWasRecalledInItsPlaceHasGoneAgain`, `TestALedgerWhoseRegistrarsAreDownRestartsBesideALostReplica`, `TestASoundMajorityThatMustWaitNamesTheCommandThatEndsIt`
+- Tests: `TestASoundMajorityServesUnattendedThoughOneOfItWasDemoted`, `TestADemotedReplicaStandsInForAVoterWithinTheFailoverOfAFragileLedger`, `TestAnOldDiskFromBeforeARecallDoesNotSkipTheReplicaThatWasRecalled`, `TestOnlyOneOfTwoVotersHasADemotionRecalled`, `TestAVoterRestartsThoughTheReplicaThatWasRecalledInItsPlaceHasGoneAgain`, `TestALedgerWhoseRegistrarsAreDownRestartsBesideALostReplica`, `TestASoundMajorityThatMustWaitNamesTheCommandThatEndsIt`, `TestADemotedReplicaThatRestartsStandsInForALostVoter`
 
 **How it showed.** Z was demoted, X died, and Z came back. Y and Z were a sound majority, and waited for `--vouch` while universal claims lapsed.
 
