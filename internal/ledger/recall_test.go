@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/lab/testkit/memdisk"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
@@ -127,4 +129,66 @@ func TestALedgerWhoseRegistrarsAreDownRestartsBesideALostReplica(t *testing.T) {
 	c.kill(voters[0])
 	c.heal(demoted[0])
 	c.pay(1)
+}
+
+// Any replicas are cut off or restarted, and one registrar forgets. One replica, the same throughout, may come back on any earlier disk.
+// The wallet is never left to remember a head.
+func TestNothingConfirmedIsLostAsDemotionsAreRecalled(t *testing.T) {
+	slow.Medium(t)
+	t.Parallel()
+	recalls := 0
+	for seed := range uint64(*seeds) {
+		c := newCluster(t, 3+2*int(seed%2), seed).up()
+		c.trace = nil
+		c.pass(time.Second)
+		shaky, confirmed := c.replicas[seed/2%3], []*protocol.Transfer{}
+		disks := []*memdisk.Disk{shaky.backUp()}
+		for step := range 60 {
+			switch h := c.replicas[c.random.IntN(len(c.replicas))]; c.random.IntN(8) {
+			case 0, 1, 2:
+				c.sever(h)
+			case 3, 4, 5:
+				c.heal(h)
+			case 6:
+				c.restart(h, h.disk)
+			case 7:
+				c.kill(shaky)
+				shaky.disk = disks[c.random.IntN(len(disks))]
+				c.restart(shaky, shaky.backUp())
+			}
+			c.hosts["n0"].registrar = nil
+			c.setRegistrarsDown(c.random.IntN(8) == 0)
+			command := transfer(step)
+			c.member("wallet").do(command, func(r *protocol.Reply) {
+				if r.Refusal == protocol.OK {
+					confirmed = append(confirmed, command)
+				}
+			})
+			recalled := false
+			c.until(c.upTo(10*time.Second), func() bool {
+				recalled = recalled || slices.ContainsFunc(c.replicas, func(h *host) bool { return h.replica.group.Recalled() })
+				return false
+			})
+			if recalled {
+				recalls++
+			}
+			c.kill(c.hosts["wallet"])
+			clear(c.leaders)
+			disks = append(disks, shaky.backUp())
+		}
+		c.setRegistrarsDown(false)
+		for _, h := range c.replicas {
+			c.heal(h)
+		}
+		c.pass(demotion)
+		book := c.up().leader().replica.book
+		for _, command := range confirmed {
+			if book.Escrow(command.On("L"), false) == nil {
+				t.Fatalf("with seed %d a confirmed transfer is lost", seed)
+			}
+		}
+	}
+	if t.Logf("%d steps had a recall", recalls); recalls == 0 {
+		t.Error("the schedules are too tame to show anything")
+	}
 }

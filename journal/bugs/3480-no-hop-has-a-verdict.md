@@ -26,7 +26,7 @@ The consensus engine is assumed to be correct here. If it is not, [no fork gives
 
 Sound members could sign different rulings, if a liar told them different things or links failed one way. Each signs once, so neither ruling got a seal, and that took only one fault once the log was lost.
 They now agree first, by the binary consensus of DBFT, in which only a sound member's proposal can win. So a ruling is as safe as before. It now needs f+1 members that can apply the rule, and not a quorum.
-That costs three to five syncs and broadcasts for each ruling, where there was one sync, and a second row. It is tested on real cores with a liar, and by 5,000 random schedules with liars and restarts. It has no model, and has not run on processes.
+That costs three to five syncs and broadcasts for each ruling, where there was one sync, and a second row. It is tested on real cores with a liar, and by 5,000 random schedules with liars and restarts. It has no model, and has run on processes only without a liar.
 
 ## What is left to do
 
