@@ -85,7 +85,9 @@ func (l *leader) answer(commands []*intake.Command) {
 
 // finish answers a command, and frees its place.
 func (l *leader) finish(m *intake.Command, result book.Result) {
-	l.intake.Done(m)
+	if l.intake.Done(m); m.Batch.Cites() && result.Refusal != protocol.OK {
+		l.verdicts.Again(m)
+	}
 	c, asked := m.Asker.(*caller)
 	if !asked {
 		return

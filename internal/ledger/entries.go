@@ -82,9 +82,13 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	for i, c := range commands {
 		book.Expect(&commands[min(i+2, len(commands)-1)].Command, &commands[min(i+4, len(commands)-1)].Command)
 		c.TurnedAway = c.Repeat() || !l.hasSpaceFor(c, l.levelFor(c, level))
-		if !c.TurnedAway {
-			l.writer.Add(&c.Command)
+		if c.TurnedAway {
+			continue
 		}
+		if l.writer.Short && !c.Again {
+			l.book.Cite(&c.Command)
+		}
+		l.writer.Add(&c.Command)
 	}
 	l.enter(now, e, commands)
 	l.mayRunAhead(now) // For its wake-up.

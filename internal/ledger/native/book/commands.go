@@ -110,6 +110,9 @@ func (b *Book) Apply(c *Command) Result {
 			return Result{Refusal: refusal}
 		}
 	case *protocol.Verdicts:
+		if !b.supply(m, c.Batch) {
+			return Result{Refusal: protocol.NotFound}
+		}
 		b.decide(c, m)
 		return Result{}
 	}
@@ -382,17 +385,24 @@ func (b *Book) hasSeatLeft(notary protocol.Member, until protocol.Instant) bool 
 func (b *Book) decide(c *Command, m *protocol.Verdicts) {
 	b.proving = b.store.Origin(c.Number, 0)
 	defer func() { b.proving = settled.Origin{} }()
+	if b.OnChange != nil { // That is shown their paths.
+		b.reader.Unfold()
+	}
 	if held := b.batched(m, c.Batch); held != nil {
 		if !b.store.Reaches(b.proving) || slices.ContainsFunc(held, func(h *Held) bool { return !b.store.Reaches(h.origin) }) {
 			b.proving = settled.Origin{}
 			b.store.Begin(c.Batch)
+		} else if c.Batch.Cites() {
+			b.store.Together(c.Batch, b.now)
 		}
 		for i, h := range held {
 			b.decideOne(&m.Seal, &m.Leaves[i], h)
 		}
 		return
 	}
-	b.reader.Unfold()
+	if b.reader.Unfold(); c.Batch.Cites() {
+		b.proving = settled.Origin{} // Its records will not be its leaves, so no reader could supply those.
+	}
 	for leaf, h := range b.awaited(m, b.expectVerdicts) {
 		b.decideOne(&m.Seal, leaf, h)
 	}

@@ -72,9 +72,7 @@ func (b *Book) Replay(index uint64, data []byte) *Entry {
 		if b.putOff(c) {
 			continue
 		}
-		if b.catchUp(); b.OnChange != nil {
-			r.Unfold()
-		}
+		b.catchUp()
 		if b.Apply(c); b.OnChange != nil { // That may keep a verdict's proofs.
 			r.LeaveProofs()
 		}

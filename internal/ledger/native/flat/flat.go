@@ -32,7 +32,12 @@ func ContentsOf(data []byte) (c Contents) {
 type Batch struct {
 	Len  int
 	Tree []byte // The paths, as multiproof has them. It must never change.
+	// Cursors is nil unless the batch cites some held escrows, and its entry lacks their payments' IDs. It is zero for each other leaf.
+	Cursors []uint64
 }
+
+// Cites reports whether a batch, which may be nil, does that.
+func (b *Batch) Cites() bool { return b != nil && b.Cursors != nil }
 
 // MaxBatch bounds the hashing that it takes to read one of them.
 const MaxBatch = 64
@@ -51,7 +56,7 @@ type Command struct {
 
 	// A Writer or a Reader fills in the rest.
 	Number uint32 // Its place in its entry, from 1.
-	Batch  *Batch // If its entry has it as one.
+	Batch  *Batch // If its entry has it as one. A Writer may be given its Cursors.
 }
 
 // Known are the IDs of a command's slots, which a leader need not work out twice. They are not logged.

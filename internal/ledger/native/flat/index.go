@@ -23,7 +23,7 @@ func NewIndex(c Contents) *Index {
 	return x
 }
 
-// Command returns the one with a number, and with all its paths, or nil. It is valid until the next call.
+// Command returns the one with a number, and with all its paths unless it Lacks them, or nil. It is valid until the next call.
 func (x *Index) Command(number uint32) *Command {
 	r := &x.one
 	if number != 0 && r.command.Number == number && !r.bad {
@@ -46,8 +46,26 @@ func (x *Index) Command(number uint32) *Command {
 	r.endings = x.ahead.endings[:s.endings]
 	r.rest, r.names, r.deadline, r.command.Number = r.all[s.at:], x.ahead.names[:s.names], s.deadline, number-1
 	c := r.Next()
-	if r.Unfold(); r.bad {
+	if !r.folded.Cites() {
+		r.Unfold()
+	}
+	if r.bad {
 		return nil
 	}
 	return c
+}
+
+// Lacks reports whether the last command has yet to be given the payments that it cites, and so has no paths.
+func (x *Index) Lacks() bool { return x.one.folded != nil }
+
+// Supply gives it those, by the places of their leaves, and reports whether it is well formed.
+func (x *Index) Supply(payments []protocol.PaymentID) bool {
+	r := &x.one
+	for i, cursor := range r.folded.Cursors {
+		if cursor != 0 {
+			r.verdicts.Leaves[i].Payment = payments[i]
+		}
+	}
+	r.Unfold()
+	return !r.bad
 }

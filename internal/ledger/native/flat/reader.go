@@ -63,7 +63,7 @@ func (r *Reader) Next() *Command {
 	*c = Command{Number: c.Number + 1, Operator: first&flatOperator != 0, Verified: first&flatVerified != 0}
 	r.word((*word)(&c.Caller))
 	c.Term = r.uint()
-	switch first &^ (flatOperator | flatVerified) {
+	switch kind := first &^ (flatOperator | flatVerified); kind {
 	case flatPrepare:
 		c.Body = r.readPrepare(false)
 	case flatShort:
@@ -76,8 +76,8 @@ func (r *Reader) Next() *Command {
 		r.claim, c.Body = protocol.Claim{Escrow: protocol.EscrowID(r.take(wordSize)), Signature: protocol.Signature(r.take(2 * wordSize))}, &r.claim
 	case flatVerdicts:
 		c.Body = r.readLeaves(r.readSeal())
-	case flatBatch:
-		r.folded = r.readBatch(r.readSeal())
+	case flatBatch, flatCiting:
+		r.folded = r.readBatch(r.readSeal(), kind == flatCiting)
 		c.Body, c.Batch = &r.verdicts, r.folded
 	case flatOther:
 		var m anyBody
@@ -269,19 +269,35 @@ func (r *Reader) readSeal() *protocol.Verdicts {
 	return m
 }
 
-// readBatch leaves out the paths.
-func (r *Reader) readBatch(m *protocol.Verdicts) *Batch {
+// readBatch leaves out the paths, and the payments that are cited.
+func (r *Reader) readBatch(m *protocol.Verdicts, cites bool) *Batch {
 	acceptance := &multiproof.Carve(&r.acceptances, 1)[0]
 	acceptance.Path = nil
 	r.signature(&acceptance.Signature)
-	for range r.count() {
-		m.Leaves = append(m.Leaves, protocol.Leaf{Payment: protocol.PaymentID(r.take(wordSize)), Execute: true, Acceptance: acceptance})
+	b, last := &Batch{Len: r.count()}, protocol.Instant(0)
+	if !r.require(0 < b.Len && b.Len <= MaxBatch) {
+		return nil
 	}
-	r.require(0 < len(m.Leaves) && len(m.Leaves) <= MaxBatch)
-	return &Batch{Len: len(m.Leaves), Tree: r.bytes(r.uint())}
+	if cites {
+		b.Cursors = make([]uint64, b.Len)
+	}
+	for i := range b.Len {
+		leaf, cursor := protocol.Leaf{Execute: true, Acceptance: acceptance}, last
+		if cites {
+			cursor = r.instant(last)
+		}
+		if cursor == last {
+			leaf.Payment = protocol.PaymentID(r.take(wordSize))
+		} else {
+			b.Cursors[i], last = uint64(cursor), cursor
+		}
+		m.Leaves = append(m.Leaves, leaf)
+	}
+	b.Tree = r.bytes(r.uint())
+	return b
 }
 
-// Unfold gives the last command's leaves their paths, if it is a batch that lacks them.
+// Unfold gives the last command's leaves their paths, if it is a batch that lacks them. Any that it cites must first be given their payments.
 func (r *Reader) Unfold() {
 	m, batch := &r.verdicts, r.folded
 	if r.folded = nil; batch == nil {

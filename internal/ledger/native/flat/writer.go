@@ -20,8 +20,9 @@ const (
 	flatVerdicts  = 0x03
 	flatPrepare   = 0x10 // This and the next are from format 4.3 on.
 	flatBatch     = 0x11
-	flatShort     = 0x12 // A Prepare. This and the next are from format 4.4 on.
+	flatShort     = 0x12 // A Prepare. This and the rest are from format 4.4 on.
 	flatRecords   = 0x13 // A Receive.
+	flatCiting    = 0x20 // A batch.
 
 	flatOperator = 1 << 2
 	flatVerified = 1 << 3
@@ -103,9 +104,12 @@ func (w *Writer) Add(c *Command) {
 		w.commands[at] |= flatClaim
 		w.commands = append(append(w.commands, m.Escrow[:]...), m.Signature[:]...)
 	case *protocol.Verdicts:
-		if w.seal(&m.Seal); c.Verified && len(m.Leaves) > 0 && BatchLen(m.Leaves) == len(m.Leaves) {
+		if w.seal(&m.Seal); c.Batch.Cites() {
+			w.commands[at] |= flatCiting
+			c.Batch = w.batch(m, c.Batch.Cursors)
+		} else if c.IsBatch() {
 			w.commands[at] |= flatBatch
-			c.Batch = w.batch(m)
+			c.Batch = w.batch(m, nil)
 		} else {
 			w.commands[at] |= flatVerdicts
 			w.leaves(m)
@@ -281,24 +285,39 @@ func BatchLen(leaves []protocol.Leaf) (n int) {
 	return n
 }
 
+// IsBatch reports whether a command will be logged as one.
+func (c *Command) IsBatch() bool {
+	m, ok := c.Body.(*protocol.Verdicts)
+	return ok && c.Verified && len(m.Leaves) > 0 && BatchLen(m.Leaves) == len(m.Leaves)
+}
+
 // SamePaths is slices.Equal, for two that are mostly the same memory.
 func SamePaths(a, b []protocol.Hash) bool {
 	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
 }
 
 // batch writes the signature, the payments, and after its length their tree.
-func (w *Writer) batch(m *protocol.Verdicts) *Batch {
+// If it cites, each payment begins with what its cursor adds to the last that was cited, in zigzag. Only after a zero does its ID follow.
+func (w *Writer) batch(m *protocol.Verdicts, cursors []uint64) *Batch {
 	w.signature(&m.Leaves[0].Acceptance.Signature)
 	w.uint(uint64(len(m.Leaves)))
 	w.paths = w.paths[:0]
+	last := uint64(0)
 	for i := range m.Leaves {
-		w.commands, w.paths = append(w.commands, m.Leaves[i].Payment[:]...), append(w.paths, m.Leaves[i].Path)
+		switch w.paths = append(w.paths, m.Leaves[i].Path); {
+		case cursors == nil:
+			w.commands = append(w.commands, m.Leaves[i].Payment[:]...)
+		case cursors[i] == 0:
+			w.commands = append(append(w.commands, 0), m.Leaves[i].Payment[:]...)
+		default:
+			w.commands, last = binary.AppendVarint(w.commands, int64(cursors[i]-last)), cursors[i]
+		}
 	}
 	at := len(w.commands)
 	w.commands = w.trees.AppendProven(w.commands, w.paths)
 	tree := slices.Clone(w.commands[at:])
 	w.commands = append(binary.AppendUvarint(w.commands[:at], uint64(len(tree))), tree...)
-	return &Batch{Len: len(m.Leaves), Tree: tree}
+	return &Batch{Len: len(m.Leaves), Tree: tree, Cursors: cursors}
 }
 
 func (w *Writer) leaves(m *protocol.Verdicts) {

@@ -171,7 +171,7 @@ func (s *Records) decodeLent(b *block, i int, into *Record, acceptance bool) err
 	if !entry.flags.any(proofIsLent) || !acceptance {
 		return nil
 	}
-	seal, leaf, err := s.proofs(b, body.proven, &e.Terms)
+	seal, leaf, err := s.proofs(b, i, body.proven, &e.Terms)
 	if seal != nil {
 		into.proof = inLog
 	}
@@ -205,8 +205,11 @@ func detach(p *protocol.Prepare) {
 }
 
 // proofs returns what a command has of an escrow's, which is valid until the next read. A claim has no seal.
-func (s *Records) proofs(b *block, at reference, terms *protocol.Terms) (*protocol.Seal, protocol.Leaf, error) {
-	c, err := s.command(b, at)
+func (s *Records) proofs(b *block, record int, at reference, terms *protocol.Terms) (*protocol.Seal, protocol.Leaf, error) {
+	c, index, err := s.indexed(b, at)
+	if err == nil && index.Lacks() {
+		err = s.supply(b, record, at, c.Batch, index)
+	}
 	if err != nil {
 		return nil, protocol.Leaf{}, err
 	}
@@ -224,12 +227,49 @@ func (s *Records) proofs(b *block, at reference, terms *protocol.Terms) (*protoc
 	return nil, protocol.Leaf{}, ErrMalformed
 }
 
+// supply works out the payments that a batch cites. Its records are in a row, in the order of its leaves, and one of them is given.
+func (s *Records) supply(b *block, record int, at reference, batch *Batch, index *flat.Index) error {
+	ofBatch := func(i int) (lentBody, bool) {
+		if i < 0 || i >= len(b.entries) || !b.entries[i].flags.any(lent) || !b.entries[i].flags.any(proofIsLent) {
+			return lentBody{}, false
+		}
+		body, ok := b.lentBody(&b.entries[i])
+		return body, ok && body.proven == at
+	}
+	for ok := true; ok; record-- {
+		_, ok = ofBatch(record - 1)
+	}
+	var payments [flat.MaxBatch]protocol.PaymentID
+	for i, cursor := range batch.Cursors {
+		body, ok := ofBatch(record + 1 + i)
+		if !ok || cursor != 0 && body.made.loan == at.loan {
+			return ErrMalformed
+		}
+		if cursor == 0 {
+			continue
+		}
+		c, err := s.command(b, body.made)
+		if err != nil {
+			return err
+		}
+		p, ok := c.Body.(*protocol.Prepare)
+		if !ok {
+			return ErrMalformed
+		}
+		payments[i] = p.Terms.ID()
+	}
+	if !index.Supply(payments[:]) {
+		return ErrMalformed
+	}
+	return nil
+}
+
 func (s *Records) lentCertificate(b *block, r *Record) (*protocol.Certificate, error) {
 	if r.entry >= len(b.entries) {
 		return nil, ErrMalformed
 	}
 	body, _ := b.lentBody(&b.entries[r.entry])
-	seal, leaf, err := s.proofs(b, body.proven, &r.Terms)
+	seal, leaf, err := s.proofs(b, r.entry, body.proven, &r.Terms)
 	if seal == nil {
 		return nil, err
 	}
@@ -243,21 +283,27 @@ func (s *Records) lentCertificate(b *block, r *Record) (*protocol.Certificate, e
 
 // command returns one that is valid until the next read.
 func (s *Records) command(b *block, at reference) (*flat.Command, error) {
+	c, _, err := s.indexed(b, at)
+	return c, err
+}
+
+// indexed also returns the index that has it.
+func (s *Records) indexed(b *block, at reference) (*flat.Command, *flat.Index, error) {
 	if at.loan >= uint64(len(b.Loans)) {
-		return nil, ErrMalformed
+		return nil, nil, ErrMalformed
 	}
 	e, err := s.entry(b, b.Loans[at.loan])
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if e.index == nil {
 		e.index, s.entries.bytes = flat.NewIndex(flat.ContentsOf(e.data)), s.entries.bytes+indexBytes
 		s.entries.trim(mostEntryBytes)
 	}
 	if c := e.index.Command(uint32(at.command)); c != nil {
-		return c, nil
+		return c, e.index, nil
 	}
-	return nil, ErrMalformed
+	return nil, nil, ErrMalformed
 }
 
 func (s *Records) entry(b *block, loan segment.Loan) (*readEntry, error) {

@@ -59,18 +59,19 @@ func (f *Failure) Err() error     { return f.err }
 //
 // Reads report no errors. One that fails finds nothing, and tells the owner.
 type Records struct {
-	log     *segment.Log
-	keys    keys
-	owner   Owner
-	from    uint64           // The last cursor that has left.
-	volume  bool             // They are part of an archive, and a walk ends where they do.
-	through uint64           // The last cursor that has happened here. An unfinished copy may have put more in the log.
-	latest  protocol.Instant // Of the last record that was added.
-	open    builder
-	batch   *Batch   // That the next record begins.
-	cached  []*block // The latest first.
-	loaded  int
-	fetched int // As much of that as was entries.
+	log      *segment.Log
+	keys     keys
+	owner    Owner
+	from     uint64           // The last cursor that has left.
+	volume   bool             // They are part of an archive, and a walk ends where they do.
+	through  uint64           // The last cursor that has happened here. An unfinished copy may have put more in the log.
+	latest   protocol.Instant // Of the last record that was added.
+	open     builder
+	batch    *Batch   // That the next record begins.
+	together int      // How many more records must be in the same block.
+	cached   []*block // The latest first.
+	loaded   int
+	fetched  int // As much of that as was entries.
 
 	applying *lentEntry // Nil unless the log's file is kept.
 	entries  readEntries
@@ -138,7 +139,9 @@ func (s *Records) beforeAdding(e *protocol.Escrow) {
 	if lasts(e) {
 		s.addKey(e)
 	}
-	if s.open.full(e.SettledAt, s.batch) {
+	if s.together > 0 {
+		s.together--
+	} else if s.open.full(e.SettledAt, s.batch) {
 		s.log.Add(s.open.finish())
 	}
 	if len(s.open.entries) == 0 {
@@ -149,6 +152,13 @@ func (s *Records) beforeAdding(e *protocol.Escrow) {
 
 // Begin says that the next records are those of a batch, in the order of its leaves. None may be read until all are added.
 func (s *Records) Begin(batch *Batch) { s.batch = batch }
+
+// Together says that the next records are those of a batch that cites them, and will refer to it. None may be read until all are added.
+func (s *Records) Together(batch *Batch, now protocol.Instant) {
+	if s.together = batch.Len; s.open.full(now, batch) {
+		s.endBlock()
+	}
+}
 
 func (s *Records) endBlock() {
 	if len(s.open.entries) > 0 {

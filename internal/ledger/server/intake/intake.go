@@ -62,6 +62,7 @@ type Command struct {
 	KeptTag uint64        // The same, if its asker's stream may name the escrow by that. Otherwise zero.
 	Within  time.Duration // As in its Request.
 	Bulk    bool          // Bare verdicts for a sender that has many waiting. Together they get only one caller's share.
+	Again   bool          // Bare verdicts that were logged in vain, since an escrow that they cited had gone. They now cite none.
 	Work    int           // Of bare verdicts: the Size of the escrows that they settle.
 	// NotBefore is the earliest time in the log at which a Prepare may fill its slot.
 	NotBefore protocol.Instant

@@ -193,6 +193,19 @@ func (d *Desk) queue(c intake.Command, seal *protocol.Seal, leaves []protocol.Le
 	}
 }
 
+// Again queues what is still wanted of some verdicts that the book has refused.
+func (d *Desk) Again(c *intake.Command) {
+	m := c.Body.(*protocol.Verdicts)
+	var leaves []protocol.Leaf
+	var payments []*payment
+	for leaf, h := range d.book.Awaited(m) {
+		if p, ok := h.Progress.(*payment); ok && p.queued() {
+			leaves, payments = append(leaves, *leaf), append(payments, p)
+		}
+	}
+	d.queue(intake.Command{Member: c.Member, Bulk: c.Bulk, Again: true}, &m.Seal, leaves, payments)
+}
+
 // release takes note that a payment's verdict has been applied, or dropped.
 func (d *Desk) release(p *payment) {
 	if !p.queued() {
