@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -224,6 +225,40 @@ func TestDisksThatAreAllSlowAndUnevenMoveTheLeadOnceAtMost(t *testing.T) {
 				t.Errorf("with syncs of up to %v, the lead moved %d times", longest, len(c.leaders)-terms)
 			}
 		}
+	}
+}
+
+func TestAReplicaThatWinsInPlaceOfASlowLeadersHeirKeepsTheLeadAsThatWould(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.steady(time.Second)
+	first := c.leader()
+	term := first.replica.group.Term()
+	var later []*host // In the order in which they leave that term.
+	first.slowDisk = 400 * ms
+	for end := c.now.Add(20 * time.Second); len(later) < 2 && c.now < end; {
+		c.member("wallet").do(&protocol.Transfer{Slot: slot("2", c.now), Payee: "3", Amount: 1}, func(*protocol.Reply) {})
+		c.until(20*ms, func() bool {
+			for _, h := range c.replicas {
+				if h != first && h.replica.group.Term() > term && !slices.Contains(later, h) {
+					later = append(later, h)
+				}
+			}
+			return len(later) == 2
+		})
+	}
+	if len(later) < 2 {
+		t.Fatal("the slow leader has not handed over")
+	}
+	heir, other := later[0], later[1]
+	c.kill(heir)
+	c.await("the third replica to lead", 10*time.Second, func() bool { return other.replica.group.Leading() })
+	first.slowDisk = 0
+	c.up().steady(time.Second)
+	terms := len(c.leaders)
+	other.slowDisk = 400 * ms
+	if c.steady(20 * time.Second); len(c.leaders) != terms || c.leader() != other {
+		t.Errorf("the leaders, by term, were %v", c.leaders)
 	}
 }
 

@@ -52,6 +52,8 @@ type laggard struct {
 	inquiryTick, excuseTick int // When each ends.
 	// Until heirTick a replica that was handed the lead by a slow one, or tried to hand it on, keeps it whatever its disk does, since all disks may be slow by turns.
 	heirTick int
+	// succeeding says that the election under way is for a slow leader's place. Its heir may be too slow to win it, and whoever does is then the heir.
+	succeeding bool
 }
 
 // A pulse is what a peer's last answer showed.
@@ -131,6 +133,9 @@ func (g *Group) tickLaggard() {
 	if !g.leading {
 		g.wasted, g.usualCommit, g.syncAt, g.awaited = 0, 0, 0, 0
 		return
+	}
+	if g.succeeding {
+		g.heirTick, g.succeeding = g.ticks+excuseTicks, false
 	}
 	if late > paceMargin || g.outdone() || g.outrunFor(doubtTicks) {
 		g.inquiryTick = g.ticks + inquiryTicks

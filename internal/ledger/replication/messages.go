@@ -36,7 +36,7 @@ type Raft struct {
 	At      raftlog.Position // Raft's Index and LogTerm; in MsgSnap, the leader's checkpoint.
 	Entries []raftlog.Entry
 	Commit  uint64
-	Reject  bool // In MsgTimeoutNow, where raft has no use for it: the leader hands over because it is slow.
+	Reject  bool // In MsgTimeoutNow and MsgVote, where raft has no use for it: the leader hands over, or did, because it is slow.
 	Hint    uint64
 	Handed  bool             // In a request for a vote: the leader has asked the sender to stand. In MsgSnap: the sender offers its whole log.
 	Reads   uint64           // In a heartbeat and its answer: how many read barriers that confirms.

@@ -163,6 +163,8 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 		m.Clock, m.Demoted = g.read(g.agreed, g.now), !to.fed && !g.view.Counts(to.id)
 	case kind == pb.MsgTimeoutNow:
 		m.Reject = g.outpaced
+	case kind == pb.MsgVote:
+		m.Reject = g.succeeding
 	case kind == pb.MsgAppResp && !m.Reject && end.Term == m.Term:
 		// Only this leader made that entry, so the whole log is its own. It need not send again what was copied.
 		m.At.Index = max(m.At.Index, end.Index)
@@ -276,16 +278,17 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	case kind == pb.MsgTimeoutNow && !g.mayStand():
 		return
 	case kind == pb.MsgTimeoutNow && m.Reject:
-		g.heirTick = g.ticks + excuseTicks
+		g.heirTick, g.succeeding = g.ticks+excuseTicks, true
 	case kind == pb.MsgPreVote && !g.hearPreVote(from, m), kind == pb.MsgPreVoteResp && !m.Reject && !g.asking:
 		return
 	case kind == pb.MsgAppResp && g.leading && !m.Reject && m.At.Index > g.commit:
 		from.counted = m.At.Index
 	case kind == pb.MsgVote:
+		g.succeeding = g.succeeding || m.Reject && current
 		g.hearVote(from, m)
 	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && current:
 		g.hearLeader(from)
-		g.toldDemoted = m.Demoted
+		g.toldDemoted, g.succeeding = m.Demoted, false
 	}
 	_ = g.raft.Step(m.toRaft(from.id, g.id)) // It refuses only what plausible has.
 	g.drainRaft()
