@@ -24,6 +24,8 @@ const (
 	// Full entries need not wait for a slow sync, which would bound the ledger's rate. Those are fullGap apart, and stop when mostAhead are unapplied.
 	fullGap   = 8 * time.Millisecond
 	mostAhead = 8
+	// A commit takes two syncs, so that is too few for a hub once a sync takes 100 ms. Where no claim could come to wait behind them, there may be mostUnclaimed.
+	mostUnclaimed = 24
 )
 
 type proposal struct {
@@ -56,7 +58,7 @@ func (l *leader) mayPropose(now protocol.Instant) bool {
 }
 
 func (l *leader) mayRunAhead(now protocol.Instant) bool {
-	if !l.intake.Full() || len(l.proposals) >= l.portion.of(mostAhead) {
+	if !l.intake.Full() || len(l.proposals) >= l.portion.of(l.mayBeAhead()) {
 		return false
 	}
 	at := min(l.entered, now).Add(fullGap)
@@ -64,6 +66,14 @@ func (l *leader) mayRunAhead(now protocol.Instant) bool {
 		l.out.WakeAt(at)
 	}
 	return at <= now
+}
+
+// mayBeAhead is how many entries may be unapplied. A claim follows its escrow's entry, so those before that never delay it.
+func (l *leader) mayBeAhead() int {
+	if l.book.HoldsOnlyAtomic() && !l.intake.Pressed() && len(l.proposals) > 0 && l.claimableAt < l.proposals[0].index {
+		return mostUnclaimed
+	}
+	return mostAhead
 }
 
 // propose puts the next commands in one entry.
@@ -84,6 +94,9 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 		c.TurnedAway = c.Repeat() || !l.hasSpaceFor(c, l.levelFor(c, level))
 		if c.TurnedAway {
 			continue
+		}
+		if p, ok := c.Body.(*protocol.Prepare); ok && p.Terms.Mode == protocol.Universal {
+			l.claimableAt = l.log.End().Index + 1
 		}
 		if l.writer.Short && !c.Again {
 			l.book.Cite(&c.Command)

@@ -38,6 +38,8 @@ type leader struct {
 	entered   protocol.Instant // When the last was made.
 	writer    book.Writer
 
+	claimableAt uint64 // The index of the last entry with a universal escrow.
+
 	concludeAt int // The tick before which it proposes no further Conclude.
 
 	beating

@@ -7,7 +7,7 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// To find a settled escrow may take a block and two whole entries from the disk, however small the command that names it.
+// To find a settled escrow may take a block and three whole entries from the disk, however small the command that names it.
 // This file lets a leader find out what a command would read before it takes that. It changes nothing.
 
 // subject returns the escrow that a command is about, with its slot if the command names that.

@@ -73,6 +73,11 @@ func (q *queue) reset(all *escrows) {
 // NextExpiry is when Expired may next return something, or zero.
 func (b *Book) NextExpiry() protocol.Instant { return b.escrows.expiries.next() }
 
+// HoldsOnlyAtomic reports whether some escrows wait for verdicts, and none can be claimed or put back.
+func (b *Book) HoldsOnlyAtomic() bool {
+	return b.escrows.byPayment.len > 0 && b.NextExpiry() == 0 && !b.Reconciling()
+}
+
 // Expired returns a universal escrow that is still held past its expiry, or nil.
 // It returns each only once. Anyone's HandBack will refund it.
 func (b *Book) Expired(now protocol.Instant) *Held {

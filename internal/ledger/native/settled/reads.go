@@ -14,7 +14,7 @@ const cachedBlocks = 4
 // maxFruitless is how many blocks a walk reads in vain before it pauses. Another account may have the same key, by design.
 const maxFruitless = 16
 
-// maxFetched is how many bytes of the log an account's walk reads before it pauses. Each record may need two entries of its own.
+// maxFetched is how many bytes of the log an account's walk reads before it pauses. Each record may need three entries of its own.
 const maxFetched = 8 << 20
 
 // block returns the first that ends at a cursor or later, or nil.
