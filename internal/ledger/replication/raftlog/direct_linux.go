@@ -15,3 +15,12 @@ func bypassCache(fd uintptr) (unit int) {
 	}
 	return int(s.Dio_offset_align)
 }
+
+// freeBeyondEnd gives back any blocks that are set aside there. Nothing may write to the file meanwhile.
+func freeBeyondEnd(fd uintptr) {
+	const sector, slack = 512, 64 << 10 // The file's list of its pieces counts among its blocks.
+	var s unix.Stat_t
+	if unix.Fstat(int(fd), &s) == nil && s.Blocks*sector > s.Size+slack {
+		_ = unix.Ftruncate(int(fd), s.Size)
+	}
+}

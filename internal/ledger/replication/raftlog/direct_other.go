@@ -3,3 +3,5 @@
 package raftlog
 
 func bypassCache(uintptr) (unit int) { return 1 }
+
+func freeBeyondEnd(uintptr) {}

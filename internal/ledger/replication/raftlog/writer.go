@@ -21,6 +21,9 @@ const (
 	maxAhead               = 256 << 10
 	smallRecord, smallKept = 16 << 10, pageSize
 	maxBuffer              = 4 << 20
+	// Among many writers a file grows in small pieces, and each sync must then write its list of those too, between its data and its inode.
+	// So one that is to be kept sets aside about all that it will take, if the disk has plenty. See journal/fewer-bytes-again.md.
+	keptBytes, plenty = 72 << 20, 8 << 30
 )
 
 // A writer has the log's two files. Each sync adds one record to the current file, with one write. After a checkpoint, what
@@ -49,12 +52,28 @@ func (w *writer) openFile(i uint64) (err error) {
 	info, err := w.files[i].Stat()
 	if err == nil {
 		w.sizes[i], w.shared[i] = info.Size(), info.Size() > 0
+		w.giveBack(i) // A process that was killed has not.
 	}
 	return err
 }
 
+// setAside is for an empty file, on a real disk. It changes neither its length nor its bytes, so it does not matter if it fails.
+func (w *writer) setAside(i uint64) {
+	if usage, err := w.fs.GetDiskUsage(w.dir); w.unit > 1 && err == nil && usage.AvailBytes >= plenty {
+		_ = w.files[i].Preallocate(0, keptBytes)
+	}
+}
+
+// giveBack frees what a file has not used of that.
+func (w *writer) giveBack(i uint64) {
+	if w.unit > 1 {
+		freeBeyondEnd(w.files[i].Fd())
+	}
+}
+
 // turn goes on to the other file. One that is to be kept begins empty.
 func (w *writer) turn(keep bool) (err error) {
+	w.giveBack(w.generation % 2)
 	w.generation, w.offset, w.checksum, w.buffer = w.generation+1, 0, 0, w.buffer[:0]
 	i := w.generation % 2
 	if w.shared[i] || keep && w.sizes[i] > 0 {
@@ -66,7 +85,9 @@ func (w *writer) turn(keep bool) (err error) {
 			err = files.SyncDir(w.fs, w.dir)
 		}
 	}
-	w.shared[i] = keep
+	if w.shared[i] = keep; keep && err == nil {
+		w.setAside(i)
+	}
 	return err
 }
 
