@@ -24,6 +24,8 @@ const (
 	// Full entries need not wait for a slow sync, which would bound the ledger's rate. Those are fullGap apart, and stop when mostAhead are unapplied.
 	fullGap   = 8 * time.Millisecond
 	mostAhead = 8
+	// A commit takes two syncs, so that is too few for a hub once a sync takes 100 ms. Where no claim could come to wait behind them, there may be mostUnclaimed.
+	mostUnclaimed = 24
 )
 
 type proposal struct {
@@ -57,7 +59,7 @@ func (l *leader) mayPropose(now protocol.Instant) bool {
 }
 
 func (l *leader) mayRunAhead(now protocol.Instant) bool {
-	if !l.intake.Full() || len(l.proposals) >= l.portion.of(mostAhead) {
+	if !l.intake.Full() || len(l.proposals) >= l.portion.of(l.mayBeAhead()) {
 		return false
 	}
 	at := min(l.entered, now).Add(fullGap)
@@ -65,6 +67,14 @@ func (l *leader) mayRunAhead(now protocol.Instant) bool {
 		l.out.WakeAt(at)
 	}
 	return at <= now
+}
+
+// mayBeAhead is how many entries may be unapplied. A claim follows its escrow's entry, so those before that never delay it.
+func (l *leader) mayBeAhead() int {
+	if l.book.HoldsOnlyAtomic() && !l.intake.Pressed() && len(l.proposals) > 0 && l.claimableAt < l.proposals[0].index {
+		return mostUnclaimed
+	}
+	return mostAhead
 }
 
 // propose puts the next commands in one entry.
@@ -84,9 +94,16 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	for i, c := range commands {
 		book.Expect(&commands[min(i+2, len(commands)-1)].Command, &commands[min(i+4, len(commands)-1)].Command)
 		c.TurnedAway = c.Repeat() || !l.hasSpaceFor(c, l.levelFor(c, level))
-		if !c.TurnedAway {
-			l.writer.Add(&c.Command)
+		if c.TurnedAway {
+			continue
 		}
+		if p, ok := c.Body.(*protocol.Prepare); ok && p.Terms.Mode == protocol.Universal {
+			l.claimableAt = l.log.End().Index + 1
+		}
+		if l.writer.Short && !c.Again {
+			l.book.Cite(&c.Command)
+		}
+		l.writer.Add(&c.Command)
 	}
 	if l.enter(now, e, commands); full {
 		l.proposals[len(l.proposals)-1].filled = l.portion.size()
