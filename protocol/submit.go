@@ -107,7 +107,8 @@ func (k PrivateKey) Submit(responses ...Response) *Submit {
 func (m *Submit) Fill(responses []Response) {
 	m.Committee, m.Receiver = responses[0].Terms.Committee, responses[0].Terms.Receiver
 	m.Lines, m.Given, m.Audiences = make([]Line, len(responses)), nil, nil
-	places := map[string]int{}
+	const together = 16 // Audiences whose room is made at once. Even a small batch has about so many.
+	places, room := map[string]int{}, []byte(nil)
 	for i := range responses {
 		r := &responses[i]
 		m.Lines[i] = Line{r.Terms.Deadline, r.Terms.Details, r.Terms.Parties.UnlessZero(), r.Terms.Consents.UnlessZero(), r.Terms.Prompt, r.Accept}
@@ -117,7 +118,11 @@ func (m *Submit) Fill(responses []Response) {
 		for _, ledger := range r.Ledgers {
 			at, known := places[ledger]
 			if !known {
-				at, m.Audiences = len(m.Audiences), append(m.Audiences, Audience{ledger, make([]byte, 0, min(len(responses)-i, 64))})
+				n := min(len(responses)-i, 64)
+				if len(room) < n {
+					room, m.Audiences = make([]byte, together*n), slices.Grow(m.Audiences, together)
+				}
+				at, m.Audiences, room = len(m.Audiences), append(m.Audiences, Audience{ledger, room[:0:n]}), room[n:]
 				places[ledger] = at
 			}
 			if a := &m.Audiences[at]; !known || a.Lines[len(a.Lines)-1] != byte(i) {
