@@ -141,16 +141,15 @@ func (s *seat) drawClosing() {
 	if !s.desk.MayEndorse(count.ClosedOn) {
 		return
 	}
-	span, drawing := closing.Span{From: count.From, Until: count.Closed}, &stroll{stopped: s.stopped}
-	lasts := strollTime(span, s.closable())
-	s.drawing, pages = drawing, pages.Resting(drawing.rest)
+	span := closing.Span{From: count.From, Until: count.Closed}
+	drawing := &stroll{lasts: strollTime(span, s.closable()), stopped: s.stopped}
+	s.drawing, pages = drawing, pages.Resting(drawing.read)
 	s.beside(func() func() {
-		drawing.begin(lasts)
 		last := pages.Load(count.ClosedOn)
 		var draft *closing.Draft
 		var err error = archive.MissingPage(count.ClosedOn)
 		if last != nil {
-			draft, err = closing.Draw(&charter, span, last.Height, last.History, pages.Executed(span, count.Floor, count.ClosedOn, closingVerdicts), drawing.rest)
+			draft, err = closing.Draw(&charter, span, last.Height, last.History, pages.Executed(span, count.Floor, count.ClosedOn, closingVerdicts), drawing.drawn)
 		}
 		if page, failed := errors.AsType[archive.MissingPage](err); failed {
 			return func() { s.missing(uint64(page)); s.retry = s.clock.Add(time.Second) }

@@ -24,7 +24,7 @@ func charter() *protocol.Charter {
 
 func draw(span Span, history protocol.Hash, executed []Executed) *Draft {
 	slices.SortFunc(executed, func(a, b Executed) int { return a.Compare(b.Rank) })
-	return must(Draw(charter(), span, 1, history, func(protocol.Rank) ([]Executed, bool, error) { return executed, false, nil }, func() {}))
+	return must(Draw(charter(), span, 1, history, func(protocol.Rank) ([]Executed, bool, error) { return executed, false, nil }, func(float64) {}))
 }
 
 func signed(d *Draft, statement protocol.Hash) []byte {

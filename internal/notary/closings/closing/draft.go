@@ -22,14 +22,16 @@ type Draft struct {
 	source Source
 }
 
-// Draw makes the draft of the span that a log closed at some height. It calls rest after each block.
-func Draw(charter *protocol.Charter, span Span, height uint64, history protocol.Hash, source Source, rest func()) (*Draft, error) {
+// Draw makes the draft of the span that a log closed at some height. It calls rest after each block, with the part of them that it has made.
+func Draw(charter *protocol.Charter, span Span, height uint64, history protocol.Hash, source Source, rest func(part float64)) (*Draft, error) {
 	d := &Draft{Header: Header{Committee: charter.Committee, Grants: charter.Grants, Span: span, History: history}}
 	d.Seal = protocol.Seal{Committee: charter.Committee.ID(), Height: height}
+	made, payments := 0, 0
 	watched := func(above protocol.Rank) (part []Executed, more bool, err error) {
 		if part, more, err = source(above); more {
 			d.source = source
 		}
+		payments += len(part)
 		return part, more, err
 	}
 	var err error
@@ -37,7 +39,8 @@ func Draw(charter *protocol.Charter, span Span, height uint64, history protocol.
 		if d.source == nil {
 			d.body = append(d.body, slices.Clone(data))
 		}
-		rest()
+		made++
+		rest(float64(made) / float64(1+payments/blockPayments))
 		return nil
 	})
 	if err != nil {

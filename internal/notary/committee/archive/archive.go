@@ -12,12 +12,12 @@ import (
 // An Archive is one committee's. Its copies share what it remembers of the index, so one seat opens it once.
 type Archive struct {
 	*index
-	rest func() // See Resting.
+	rest func(part float64) // See Resting.
 }
 
 // Open returns a committee's archive on a disk.
 func Open(disk store.Store, id protocol.CommitteeID) Archive {
-	return Archive{&index{disk: disk, id: id}, func() {}}
+	return Archive{&index{disk: disk, id: id}, func(float64) {}}
 }
 
 // Find returns the number of the page that holds a payment, or zero.

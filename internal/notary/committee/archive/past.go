@@ -21,8 +21,8 @@ func Edge(t protocol.Instant) protocol.Instant {
 	return max((max(t, 0)-within)|within, 0)
 }
 
-// Resting returns the same archive, for a job that is to call rest before each page that Executed or Floor reads.
-func (a Archive) Resting(rest func()) Archive { return Archive{a.index, rest} }
+// Resting returns the same archive, for a job that is to call rest before each page that Executed reads, with the part of them that it has read.
+func (a Archive) Resting(rest func(part float64)) Archive { return Archive{a.index, rest} }
 
 // walk visits the rows of the index for the deadlines between two edges, in order for each of its two tables.
 func (a Archive) walk(span closing.Span, visit func(deadline protocol.Instant, page uint64, payments int) (more bool)) {
@@ -122,8 +122,8 @@ func (a Archive) pagesOf(span closing.Span, floor, pages uint64) (_ []uint64, ve
 }
 
 func (a Archive) eachExecuted(span closing.Span, numbers []uint64, wanted func(protocol.Rank) bool, add func(closing.Executed)) error {
-	for _, number := range numbers {
-		a.rest()
+	for i, number := range numbers {
+		a.rest(float64(i) / float64(len(numbers)))
 		p := load[Page](a.Row(number))
 		if p == nil {
 			return MissingPage(number)
@@ -150,7 +150,6 @@ func (a Archive) eachExecuted(span closing.Span, numbers []uint64, wanted func(p
 // Floor raises one past each page, before some last, that has no deadline after an instant.
 func (a Archive) Floor(floor, last uint64, closed protocol.Instant) (_, missing uint64) {
 	for ; floor+1 < last; floor++ {
-		a.rest()
 		p := load[Page](a.Row(floor + 1))
 		if p == nil {
 			return floor, floor + 1

@@ -71,7 +71,7 @@ func TestAClosingIsBoundedThoughItsPaymentsShareADeadline(t *testing.T) {
 				t.Errorf("it holds %d payments", len(part))
 			}
 			return part, more, err
-		}, func() {})
+		}, func(float64) {})
 		var file bytes.Buffer
 		if err == nil {
 			_, err = draft.Sealed(nil).WriteTo(&file)
@@ -111,7 +111,7 @@ func BenchmarkAClosing(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		a.Cut(span, payments)
-		draft, err := closing.Draw(new(protocol.Charter), span, 1, protocol.Hash{}, a.Executed(span, 0, number, payments), func() {})
+		draft, err := closing.Draw(new(protocol.Charter), span, 1, protocol.Hash{}, a.Executed(span, 0, number, payments), func(float64) {})
 		if err != nil {
 			b.Fatal(err)
 		}
