@@ -58,4 +58,4 @@ Those runs were too noisy to show a gain in CPU or wake-ups. Two thirds of what 
 
 ## Left as it is
 
-A standby that only claims has another key and no partner to ask, so it still watches every ledger. A node that does have a predecessor still greets every wallet.
+A standby that only claims has another key and no partner to ask, so it still watches every ledger. A node that does have a predecessor still greets every wallet, though in a large network [most of them slowly](full-lines.md).

@@ -1,0 +1,62 @@
+# Full lines
+
+**The problem.** `national` with standbys never became ready ([2100](bugs/2100-national-with-standbys-never-starts.md)). Each machine's traffic went through a tunnel that drops what it cannot carry.
+Everything that a node did about a lost packet was made for a cut, and sent more packets. So a line that had once been full stayed full.
+
+**The decision.** A link tells a lossy line from a cut by whether repeats keep getting through, and leaves a lossy one to TCP. Dials that follow a failure share a ration. Links that nobody needs are not made.
+
+**The table.** This is `lost-machines --on small`, whose 262 processes start together as three hosts on one loopback and four cores. Each host's packets pass a `tbf` that counts packets, with a queue of 50 ms.
+Idle, the network needs about 2,300 packets a second for each host. It is *calm* once nothing is dropped or dialled. These are single runs, and 107 takeovers are the first start of each pair.
+
+TABLE
+
+## What grows with what
+
+These are counts on an idle Meridian with standbys, which has 40 wallets and 300 connectors, before the changes.
+
+| Traffic | On Meridian | Grows as |
+|---|---|---|
+| Links between wallets and connectors or wallets | 11,100 | 384 for each wallet, and one for each wallet at every takeover |
+| Links between connectors and replicas | 5,200 | The network |
+| Links between connectors | 1,300, of which 300 are between partners | The network, but the rest were all with the same few |
+| Other links | 1,250 | The network, but for the notaries' roll call |
+| Keep-alives and their answers | 10,000 packets a second | The links |
+| Leaders' echoes to active nodes, and their answers | 3,400 | The network |
+| Leaders' word to waiting nodes | 1,600 | The network |
+| Raft | 1,400 | The network |
+| All, with acknowledgements | 22,500 | |
+| A dial that nothing answers | Five attempts a second at each address | The links |
+
+## The causes, in the order in which we found them
+
+| Cause | Change |
+|---|---|
+| `relay up --only` started nodes by name, so connectors took the CPU with refused dials before any replica ran. | It starts them in the order of `relay up`. With the ration, Meridian with standbys was calm on four cores after 64 s, where it had taken 97. |
+| Each of a wallet's dials kept its own pace. | After two dials, the attempts to reach wallets and connectors get four turns in 225 ms, and each link that is made earns eight more. |
+| A successor greeted every wallet. Two lost machines of `national` would make 75,000 links, and keep them. | Among over 64 ledgers, it greets its partner's callers at once, and has the rest hang up, twenty a second. |
+| Probes of idle links were nearly half of all packets. | Among over 64 ledgers, a wallet probes a connector after 30 s. An end that only serves does so after two minutes, whoever dialled. |
+| Two lost repeats ended a link, and on a lossy line a knock wins by chance. | A lossy link may be silent for 10 s, and its dials make one attempt at a time. |
+| Every stall began a search, and every search that won by chance was a `Down`. | A lossy path with no money at stake waits. |
+| Leaders replaced live nodes, and replicas with no leader sounded every node ten times a second. | A node on a lossy line has 4 s more, and one echo a second. A follower's vigil ends after 3 s. |
+| Cores meet silence with more questions. | A choked line carries two batches a second, unless it is a log's. |
+| A node that had met no other firm in 2 s called the directory's first eight members, and then the next eight. In `national` that is thousands of dials to a few machines. | Each begins at a place of its own. A wallet, or a connector with pairs, does it only every 30 s. |
+
+## What it costs
+
+- A cut that comes within 10 s of heavy loss is noticed up to 2 s later, or by an end that cannot knock, up to 10 s. A takeover then takes 4 s longer. Such a line is outside the ledger's bounds.
+- A wallet with many peers down finds one that has come back later: with a hundred down, in up to 6 s. Peers that went in the last 10 s have a ration of their own.
+- In a large network, a wallet may quote an idle connector's old prices for 35 s after that has lost power and come back, where it was 10.
+- A wallet that links to a connector just as that hangs, before its partner has been told, may wait 20 s for the successor in `national`. It routes round it meanwhile.
+
+## What failed, and wrong guesses
+
+- **We blamed the SYNs.** The ration alone changed almost nothing on `small`: 38,000 packets a second were offered, against 39,000. Dials were a fifth of those, and most were echoes and searches.
+- **Each link's own evidence is not enough.** The network settled just at the loss where half of the links were called lossy, and the rest still made 300 takeovers in 40 s. A replica's links together show it at once.
+- **Replicas that refused to relay searches** gained little, and would have blocked a detour that a claim needs.
+- **Holding batches on every lossy link** was calm in 13 s, with 14 changes of route, against about 1,500. But it would put half a second on each hop of a line that loses 3%.
+- A queue that is bounded in bytes favours small packets, and so starves handshakes. Our first `tbf` had one.
+
+## What is left
+
+Below about three times its idle traffic, the small network still does not start. A waiting node with no leader writes to every replica twice a second, and searches still change routes by chance.
+A wallet's successor greets every wallet, since a wallet's two nodes have no link.
