@@ -23,7 +23,8 @@ const (
 // A replica's firm is announced by its wallet.
 func (s *server) announce() {
 	var said time.Time
-	for turns := 1; node.Sleep(s.ctx, announceEvery); turns++ {
+	node.Sleep(s.ctx, announceEvery/2) // The first turn may come at once.
+	for turns := 1; node.SleepInStep(s.ctx, announceEvery); turns++ {
 		if s.lonely() && announces(s.config.Load(), turns) {
 			_ = s.shell.Load().Post(s.ctx, node.Announce{}) // There is another turn.
 		}

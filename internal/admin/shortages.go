@@ -47,7 +47,7 @@ func (s *server) shortages(now protocol.Instant, core node.Core) (all shortage.L
 // watchShortages logs each as it begins, worsens and ends.
 func (s *server) watchShortages() {
 	var data, archive space.Forecast
-	for logged := (shortageLog{}); node.Sleep(s.ctx, shortagesEvery); {
+	for logged := (shortageLog{}); node.SleepInStep(s.ctx, shortagesEvery); {
 		if c := s.config.Load(); c.Self().Role == config.Replica || c.Self().Role == config.Notary {
 			all := diskShortage(&data, "", c.Resolve(c.Data), "give the data folder more space, or put its archive in a store")
 			if c.NamesArchiveFolder() {

@@ -16,7 +16,7 @@ const (
 // watchStandby looks after a waiting node that could not take over, since nobody calls on one until it is too late.
 // Its partner's change of their key shuts it out, and then it takes up the new one from its files, as a restart would.
 func (s *server) watchStandby() {
-	for unready := 0; node.Sleep(s.ctx, watchEvery); {
+	for unready := 0; node.SleepInStep(s.ctx, s.watchPeriod()); {
 		var why error
 		if s.shell.Load().Waits() {
 			why, _ = s.unready(s.ctx) // It fails between two spells.
@@ -32,4 +32,12 @@ func (s *server) watchStandby() {
 			_ = s.reload() // It is logged.
 		}
 	}
+}
+
+// watchPeriod spares a node that does not wait a wake-up of its own.
+func (s *server) watchPeriod() time.Duration {
+	if s.shell.Load().Waits() {
+		return watchEvery
+	}
+	return shortagesEvery
 }

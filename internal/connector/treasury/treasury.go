@@ -85,9 +85,13 @@ func (k *Keeper) account(ledger string) *account {
 func (k *Keeper) Run(ctx context.Context) {
 	var sweeps sync.WaitGroup
 	defer sweeps.Wait()
-	for node.Sleep(ctx, sweepEvery) {
+	for period := sweepEvery; node.SleepInStep(ctx, period); {
 		c := k.Config()
-		if c.Connector == nil || len(c.Connector.Treasury) == 0 || !k.Active(ctx) {
+		if period = sweepEvery; c.Connector == nil || len(c.Connector.Treasury) == 0 {
+			period *= 2 // That of a node's other chores.
+			continue
+		}
+		if !k.Active(ctx) {
 			continue
 		}
 		for ledger := range c.Connector.Treasury {

@@ -56,7 +56,7 @@ func Watch(ctx context.Context, shell *node.Shell, disk vfs.FS, dir string) (sto
 	latest.Store(Read(disk, dir))
 	shell.Gauge, shell.GaugeEvery = latest.Load, ReadEvery
 	running.Go(func() {
-		for node.Sleep(ctx, latest.Load().(Reading).lasts()) {
+		for node.SleepInStep(ctx, latest.Load().(Reading).lasts()) {
 			latest.Store(Read(disk, dir))
 		}
 	})
