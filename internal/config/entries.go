@@ -367,6 +367,9 @@ func (n *Node) Remember(disk vfs.FS) error {
 	if n.remembering != nil {
 		n.remembering.Lock()
 		defer n.remembering.Unlock()
+		if n.Partnered() && n.kept.Load() == n.Network.Signed {
+			return nil // An earlier spell has done it, and a takeover has no time to spare.
+		}
 	}
 	earlier, err := n.earlierEntries()
 	if err != nil {
@@ -383,7 +386,9 @@ func (n *Node) Remember(disk vfs.FS) error {
 	if err := files.Replace(disk, n.memory(), memory); err != nil {
 		return err
 	}
-	n.writeTable(disk, memory)
+	if n.writeTable(disk, memory); n.kept != nil {
+		n.kept.Store(n.Network.Signed)
+	}
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -35,10 +36,11 @@ type Node struct {
 	// Served has the wallets whose payments a connector carries, from its WalletsFile.
 	Served client.List
 
-	remembering *sync.Mutex      // Nil if it was not loaded.
-	waitsFor    string           // Its member's name, while it goes by another.
-	filed       []byte           // The hash of its directory's file, as it was when loaded.
-	served      *tls.Certificate // A wallet's, as it was when loaded.
+	remembering *sync.Mutex                         // Nil if it was not loaded.
+	kept        *atomic.Pointer[directory.Register] // The last that it or a copy of it has remembered. Nil likewise.
+	waitsFor    string                              // Its member's name, while it goes by another.
+	filed       []byte                              // The hash of its directory's file, as it was when loaded.
+	served      *tls.Certificate                    // A wallet's, as it was when loaded.
 }
 
 // remembering is one for the process, which may run two spells for a while, even on either side of a reload.
@@ -77,7 +79,7 @@ func LoadDisplaced(path string) *Node {
 }
 
 func read(path string) (n *Node, text []byte, err error) {
-	n = &Node{Path: path, remembering: &remembering}
+	n = &Node{Path: path, remembering: &remembering, kept: new(atomic.Pointer[directory.Register])}
 	if text, err = readTOML(path, &n.File); err != nil {
 		return nil, nil, err
 	}

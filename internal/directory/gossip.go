@@ -504,7 +504,9 @@ func due(now, timer protocol.Instant) bool {
 // includes peers that disagree with it, since a two-faced firm can make two nodes do so for ever.
 func (g *Gossip) Adopt(now protocol.Instant, next *Register) {
 	was := g.held
-	g.held = next
+	if g.held = next; next == was {
+		return
+	}
 	for page := range slices.Chunk(next.readmissions(was.expulsions), pageSize) {
 		for _, peer := range slices.Sorted(maps.Keys(g.peers)) {
 			g.send(peer, &protocol.Directory{Admissions: page})

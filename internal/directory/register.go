@@ -73,6 +73,9 @@ func (r *Register) With(news *protocol.Directory, from Source) (*Register, error
 
 // After returns a register that has r's keeper and pins, and has taken what r holds after what an earlier one does.
 func (r *Register) After(earlier *Register) (*Register, error) {
+	if earlier == r { // As whenever a standby's core is called back. A large directory takes long to go through.
+		return r, nil
+	}
 	next, before := New(r.Keeper, r.pinned).With(earlier.All(), Self)
 	next, after := next.With(r.All(), Self)
 	return next.Packed(), errors.Join(before, after)
