@@ -279,6 +279,8 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.strain = m
 	case node.Leisure:
 		r.leisure = m
+	case node.Crowding:
+		r.umpire.Crowding(m)
 	case node.Tick:
 		r.appliedTicks += min(r.appliedTicks, 1)
 		r.tellHalt()

@@ -68,7 +68,7 @@ func (u *Umpire) examineWaiting(now protocol.Instant, p *post, from string, m *p
 
 // tickAilment returns the node that should take over, if one should.
 func (u *Umpire) tickAilment(p *post) (relief string) {
-	if p.harm >= mostHarm && p.relief != "" && p.starting <= 0 && p.losses.waiting == 0 {
+	if p.harm >= mostHarm && p.relief != "" && p.starting <= 0 && p.losses.waiting == 0 && (p.trip == 0 || !u.settling(p)) {
 		return p.relief
 	}
 	if p.harm, p.rest = max(p.harm-u.tick/3, 0), max(p.rest-u.tick, 0); p.harm == 0 || !u.leads {

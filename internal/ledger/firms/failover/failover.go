@@ -43,6 +43,7 @@ type Umpire struct {
 	byName map[string]*post
 	posts  []*post
 	leads  bool
+	full   time.Duration // What is left of fullFor.
 	ticks  int
 	missed time.Duration // For how long the leader has been.
 	vigil  time.Duration // What is left of vigilTime.
@@ -68,6 +69,7 @@ type post struct {
 
 	ailment
 	losses losses
+	settle time.Duration // What is left of settleTime.
 	rest   time.Duration // What is left of restTime.
 }
 
@@ -183,7 +185,7 @@ func (u *Umpire) hearActive(now protocol.Instant, p *post, input any) {
 		// A link may end for many reasons. If it cannot be made again, nothing listens at either address.
 		if p.downs++; len(p.waiting) > 0 && p.downs == 1 {
 			u.out.Send(p.member, &protocol.Echo{})
-		} else if len(p.waiting) > 0 && p.starting+u.lag <= 0 && p.losses.active == 0 {
+		} else if len(p.waiting) > 0 && !u.mayYetListen(p) && p.losses.active == 0 {
 			u.choose(now, p, p.next())
 		}
 	case *protocol.HandOver:
@@ -207,12 +209,15 @@ func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Dur
 	if lag >= node.MaxLag {
 		lag = longestLag
 	}
-	u.lag, u.ticks = lag, u.ticks+1
+	u.lag, u.ticks, u.full = lag, u.ticks+1, max(u.full-u.tick, 0)
 	u.slow = usual*3/4 + lag/16 + max(lag-node.MaxLag/2, 0) // A machine that is merely full excuses little.
 	for _, p := range u.posts {
 		patience := usual
 		p.losses.tick(u.tick)
+		p.settle = max(p.settle-u.tick, 0)
 		switch p.condemned = false; {
+		case u.settling(p):
+			patience += max(lag, settlePatience)
 		case p.losses.active > 0:
 			patience += max(lag, lossTime)
 		case p.stalled && !starved && u.vigil > 0: // It has gone with the last leader.
@@ -269,5 +274,5 @@ func (u *Umpire) choose(now protocol.Instant, p *post, node string) {
 		"silence", p.silence, "deafness", p.deafness, "failed_links", p.downs, "stalled", p.stalled, "ailing", p.harm >= mostHarm, "lag", u.lag.Round(u.tick))
 	u.out.Send(node, &protocol.TakeOver{Now: now, Relieves: p.served})
 	p.strike(node)
-	*p = post{member: p.member, served: true, linked: p.linked, waiting: p.waiting, starting: startTime, awaited: node, rest: p.rest, losses: losses{p.losses.waiting, p.losses.active}}
+	*p = post{member: p.member, served: true, linked: p.linked, waiting: p.waiting, starting: startTime, settle: settleTime, awaited: node, rest: p.rest, losses: losses{p.losses.waiting, p.losses.active}}
 }
