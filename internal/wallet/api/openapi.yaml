@@ -1146,4 +1146,5 @@ components:
         - {const: already_refunded, description: "The escrow has been refunded."}
         - {const: deposed, description: "Another process of the firm has taken over."}
         - {const: out_of_order, description: "A write of the wallet's rows does not follow the last."}
+        - {const: holder_changed, description: "A payment that a restore had lost is not put back, since one of its accounts has been closed."}
         - {description: "Another firm may give a name that is not listed. Take it for a plain no."}
