@@ -13,7 +13,7 @@
 | … their memory, MB | 626, 622 | 709, 761 |
 
 Two earlier pairs, without the last few changes, gave shares of 0.799 and 0.795 against 0.780 and 0.743. So the replicas' CPU fell by about 5%, which is near the noise.
-**The newer run of `small` failed,** with 94% paid and no breach, and the older passed. Other work was filling the machine by then, and in a second pair both failed, the older by more. So those runs say nothing of time, and a loss of our own is not excluded.
+**The newer run of `small` failed,** with 94% paid and no breach, and the older passed. Other work was filling the machine by then. In two more pairs both failed: the newer paid 44 and 14%, the second time with 374 escrows held too long, and the older paid 28 and 99%. Once the machine had calmed, the newer passed, and wrote 10,515 bytes and kept 8,038. So those runs say nothing of time, and a loss of our own is not excluded.
 `amnesia` on `corridor`, at 4 million on the same machine, had no breach in two runs. It missed its marks in both, and paid 90 and 100%.
 
 ## Is it bytes, or requests?
