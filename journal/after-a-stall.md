@@ -24,6 +24,19 @@ In a simulated ledger that is given half an entry's bytes in each beat, a second
 
 We could not run `regional`, or `meridian` near its top rate, on six cores. We expect the most from this there: a sixteenth of an entry holds about a dozen verdicts, so even a quiet ledger would have left the beat.
 
+## A spell of slow syncs
+
+On 32 cores, `meridian` at 120 million fails in spells of about 10 s in which its disk is slow. Here every sync of the same `small` takes 50 ms for 10 s. These are the runs that other work disturbed least.
+
+| Code | Median in the spell | Refused in its later seconds | Afterwards |
+|---|---|---|---|
+| Before | About 1,000 ms | 18% | It went on refusing 3 to 12% to the end, with up to 390 entries a second. |
+| Now | About 1,100 ms | 20% | It refused next to none after 2 s, with up to 250. |
+
+Noise decided the other two pairs of runs, once against each code. **So this cures the aftermath, and not the spell.** Few entries are full then, and the nodes use no more CPU than before it.
+A sync of 50 ms adds some 750 ms to a payment, by our reading because each hop waits for the sync that is under way and then for its own, as do the verdict and the settlement. That is beyond the wallets' target of 750 ms, so credits shrink, though fewer payments are no quicker. That is [bug 4080](bugs/4080-a-slow-route-on-a-full-machine.md).
+A ledger does not list a commit of under three beats, so wallets do not allow for it. The next thing to try is to tell them the time of a sync, which no queue of payments is part of, and to add it to the target for each hop. Those payments would then be paid, but still not within a second.
+
 ## What else a stall adds
 
 These are messages a second in the same runs, before the stall and at their peak. None lasts more than 2 s beyond it, so none keeps the network late.
@@ -40,7 +53,7 @@ These are messages a second in the same runs, before the stall and at their peak
 
 - **Larger entries for universal payments too.** Claims keep no beat, and on a strained machine only a full entry passes the 84 ms between entries. In `small-universal` at 21 million, two pairs of runs had medians of 524 and 829 ms against 287 and 301, for no less CPU. So an entry with a claim proves nothing.
   Letting it count when a second full entry was already waiting gained nothing either, with syncs of 15 ms: a p99 of 1,595 ms against 1,056, in one pair.
-- **Holding the strained gap between entries to the beat.** Ledgers then made 265 entries a second and not 220, at 0.66 ms a payment against 0.61, and recovered no sooner.
+- **Holding the strained gap between entries to the beat.** Ledgers then made 265 entries a second and not 220, at 0.66 ms a payment against 0.61, and recovered no sooner. In a spell of slow syncs it was no better. [The patch](after-a-stall-gap.patch) is kept, since its median was up to 100 ms lower on a full machine.
 - **No early locks while a strained wallet holds orders back.** It changed nothing, since the machine is idle during a stall of its disk. Without the condition on strain, a world-wide network that held orders back would get slower for it.
 - We first suspected that the beat itself shortens after a stall. It stayed at 50 ms.
 

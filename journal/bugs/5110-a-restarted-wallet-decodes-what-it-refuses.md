@@ -12,4 +12,6 @@
 
 **The fix.** While the wallet is not serving, the front end asks the core before it decodes a large batch that has no answers in it. If the core is still out, the batch is refused unread, with a time to retry. The core has the last word, so a wallet that has just begun to serve refuses nothing.
 
+In the second test's workload, on six cores, 57% of the orders of the ten seconds from the restart were then paid, where it asks for 10%. That is one run, and the old code does not always fail it, so it is the first test that shows the fix.
+
 **Cost.** Such a batch is told `unavailable` even if it is malformed.

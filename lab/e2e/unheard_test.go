@@ -14,11 +14,13 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
 
 // The notaries are back long before the deadline, and the receiver's wallet is not.
 func TestAnAcceptanceIsNotConfirmedWhileItWaitsForItsLinks(test *testing.T) {
+	slow.Test(test)
 	t := newLonePair(test, func(lonePair) {})
 	receiver, err := t.net.Client("B")
 	t.check(err)
