@@ -24,6 +24,9 @@ In a simulated ledger that is given half an entry's bytes in each beat, a second
 
 We could not run `regional`, or `meridian` near its top rate, on six cores. We expect the most from this there: a sixteenth of an entry holds about a dozen verdicts, so even a quiet ledger would have left the beat.
 
+The small entries were a cure for floods, so we played `flood --seed 7 --seconds 150` once with each code, on six busy cores, which is far too few. Neither lost a connector a payment, and both failed for lateness.
+Before, there were 7,226 escrows held too long, 1,963 late refunds and 15 warnings of a slow claim, and 87% were paid. Now there were 1,939, 2,585 and 5, and 82% were paid, with a median twice as long. One pair on that machine cannot rank them.
+
 ## A spell of slow syncs
 
 On 32 cores, `meridian` at 120 million fails in spells of about 10 s in which its disk is slow. Here every sync of the same `small` takes 50 ms for 10 s. These are the runs that other work disturbed least.
