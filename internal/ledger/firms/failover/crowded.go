@@ -9,23 +9,34 @@ import (
 // A node that has just taken over has hundreds of links to make. Where machines are full, that keeps it silent while its idle partner answers,
 // and to replace it would only begin that work again. A replica may be served first, and so have no lag. So it goes by how idle its machine is.
 const (
-	// full leaves less than the third that a machine should have idle.
-	full node.Crowding = 70
-	// fullFor is how long that counts, and settleTime for how long after its takeover a node is given settlePatience more.
-	fullFor        = 5 * time.Second
-	settleTime     = 30 * time.Second
+	// busy leaves less than the third that a machine should have idle. It counts once it has lasted for longer than a burst.
+	busy      node.Crowding = 70
+	busyAfter               = 6 * time.Second
+	mostBusy                = 2 * busyAfter
+	// A node is then given settlePatience more for settleTime after its takeover, and at any time while the machine has nothing idle.
+	settleTime     = time.Minute
 	settlePatience = 8 * time.Second
 )
 
-// Crowding takes the latest of the replica's machine.
-func (u *Umpire) Crowding(c node.Crowding) {
-	if c >= full {
-		u.full = fullFor
-	}
+type machine struct {
+	crowding node.Crowding
+	lasted   time.Duration // How long it has been busy, less twice the time that it has not.
 }
 
-// settling reports whether a post's silence is likely to be that work. A machine that acknowledges nothing is not at work.
-func (u *Umpire) settling(p *post) bool { return u.full > 0 && p.settle > 0 && !p.stalled }
+// Crowding takes the latest of the replica's machine.
+func (u *Umpire) Crowding(c node.Crowding) { u.machine.crowding = c }
+
+func (m *machine) tick(d time.Duration) {
+	if m.crowding < busy {
+		d *= -2
+	}
+	m.lasted = min(max(m.lasted+d, 0), mostBusy)
+}
+
+// settling reports whether a post's silence is likely to be for want of CPU. A machine that acknowledges nothing is not at work.
+func (u *Umpire) settling(p *post) bool {
+	return u.machine.lasted >= busyAfter && (p.settle > 0 || u.machine.crowding >= node.Crowded) && !p.stalled
+}
 
 // mayYetListen reports whether a chosen node that refuses links may only be slow to start.
 func (u *Umpire) mayYetListen(p *post) bool {

@@ -15,10 +15,11 @@ func TestANodeThatHasJustTakenOverOnFullMachinesIsGivenTime(t *testing.T) {
 		fault    func(*match)
 		waits    bool
 	}{
-		"it is silent":               {crowding: 100, waits: true},
-		"the machine has idle cores": {crowding: 50},
-		"it has long been active":    {crowding: 100, settled: time.Minute},
-		"its machine has gone":       {crowding: 100, fault: func(m *match) { m.Stalled("C") }},
+		"it is silent":                   {crowding: 80, waits: true},
+		"it is old, and nothing is idle": {crowding: 100, settled: time.Minute, waits: true},
+		"the machine has idle cores":     {crowding: 50},
+		"it has long been active":        {crowding: 80, settled: time.Minute},
+		"its machine has gone":           {crowding: 100, fault: func(m *match) { m.Stalled("C") }},
 		"it has been killed": {crowding: 100, fault: func(m *match) {
 			m.Step(1, members["C"], node.Down{})
 			m.Step(1, members["C"], node.Down{})
@@ -32,7 +33,7 @@ func TestANodeThatHasJustTakenOverOnFullMachinesIsGivenTime(t *testing.T) {
 		}
 		m.play(0, false, "C/2")
 		m.Step(1, members["C/1"], &protocol.StandBy{})
-		for range (2*time.Second + c.settled) / tick {
+		for range (10*time.Second + c.settled) / tick {
 			pass("C", "C/1")
 		}
 		if pass("C/1"); c.fault != nil {

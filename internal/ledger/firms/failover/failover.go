@@ -38,17 +38,17 @@ type Umpire struct {
 	// Behind is how far this replica's clock is behind the time in its log.
 	Behind time.Duration
 
-	out    *node.Outbox
-	tick   time.Duration
-	byName map[string]*post
-	posts  []*post
-	leads  bool
-	full   time.Duration // What is left of fullFor.
-	ticks  int
-	missed time.Duration // For how long the leader has been.
-	vigil  time.Duration // What is left of vigilTime.
-	slow   time.Duration // A round trip that does harm.
-	lag    time.Duration // As of the last tick.
+	out     *node.Outbox
+	tick    time.Duration
+	byName  map[string]*post
+	posts   []*post
+	leads   bool
+	machine machine
+	ticks   int
+	missed  time.Duration // For how long the leader has been.
+	vigil   time.Duration // What is left of vigilTime.
+	slow    time.Duration // A round trip that does harm.
+	lag     time.Duration // As of the last tick.
 }
 
 // A post is one member that has two nodes.
@@ -209,7 +209,8 @@ func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Dur
 	if lag >= node.MaxLag {
 		lag = longestLag
 	}
-	u.lag, u.ticks, u.full = lag, u.ticks+1, max(u.full-u.tick, 0)
+	u.lag, u.ticks = lag, u.ticks+1
+	u.machine.tick(u.tick)
 	u.slow = usual*3/4 + lag/16 + max(lag-node.MaxLag/2, 0) // A machine that is merely full excuses little.
 	for _, p := range u.posts {
 		patience := usual
