@@ -8,7 +8,12 @@ Everything that a node did about a lost packet was made for a cut, and sent more
 **The table.** This is `lost-machines --on small`, whose 262 processes start together as three hosts on one loopback and four cores. Each host's packets pass a `tbf` that counts packets, with a queue of 50 ms.
 Idle, the network needs about 2,300 packets a second for each host. It is *calm* once nothing is dropped or dialled. These are single runs, and 107 takeovers are the first start of each pair.
 
-TABLE
+| Packets a second for each host | Before | After |
+|---|---|---|
+| 7,000 | Not calm in 30 s, with 206 nodes unready and 208 takeovers | Calm after 23 s, with 144 takeovers |
+| 5,500 | Not run | **Not calm** in 30 s, with 146 nodes unready |
+
+Those runs came before the changes for full machines, below.
 
 ## What grows with what
 
@@ -41,10 +46,28 @@ These are counts on an idle Meridian with standbys, which has 40 wallets and 300
 | Cores meet silence with more questions. | A choked line carries two batches a second, unless it is a log's. |
 | A node that had met no other firm in 2 s called the directory's first eight members, and then the next eight. In `national` that is thousands of dials to a few machines. | Each begins at a place of its own. A wallet, or a connector with pairs, does it only every 30 s. |
 
+## Full machines
+
+On 288 cores the ration and the shorter greeting ended the storm of SYNs, but `national` was still not ready in three minutes. Every core was busy, and its 3,400 pairs made 75 takeovers a second.
+In over half of them the leader's lag was under 0.2 s, and the node had been silent for under a second. `relay up` has replicas served first, so a leader felt nothing of what starved its firms.
+
+| Change | Result |
+|---|---|
+| A leader goes by how idle its machine is. After 6 s under 30%, a node that took over in the last minute has 8 s more. Under 10%, any node has. | Meridian with standbys on four cores: 5 takeovers of live nodes at its start, against 56 and 77 |
+| A takeover no longer merges the directory with itself, and writes it again. | That was 27% of connectors' CPU in the storm. It was not measured again. |
+
+## An idle network, and the audit
+
+Each connector had four timers for chores, which now fall due together. With fewer links, an idle Meridian's context switches fell from 6,700 a second to 4,400. It took 0.44 cores and 4,700 MB, **so it still misses its marks** of 0.4 and 4,000. Replicas' ticks are 0.26 of that CPU.
+
+The audit now folds each seal's votes once, and not for each escrow. For 112,000 payments that took it from 23.1 and 21.7 s of CPU to 18.6 and 16.2. What is left is flat, and its memory is as it was.
+To read the replicas took twice as long as the audit. Every escrow of an `Export` carries its whole seal, and is read from all three. Pages that name each seal once are the next thing to try.
+
 ## What it costs
 
 - A cut that comes within 10 s of heavy loss is noticed up to 2 s later, or by an end that cannot knock, up to 10 s. A takeover then takes 4 s longer. Such a line is outside the ledger's bounds.
 - A wallet with many peers down finds one that has come back later: with a hundred down, in up to 6 s. Peers that went in the last 10 s have a ration of their own.
+- On a machine that has long been busy, a node that hangs may be replaced 8 s later. One that is killed, or whose machine is lost, is not delayed.
 - In a large network, a wallet may quote an idle connector's old prices for 35 s after that has lost power and come back, where it was 10.
 - A wallet that links to a connector just as that hangs, before its partner has been told, may wait 20 s for the successor in `national`. It routes round it meanwhile.
 

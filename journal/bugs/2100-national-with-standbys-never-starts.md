@@ -4,7 +4,7 @@
 - Class: D
 - Takes: 8,100 processes that start together on 60 machines of four cores
 - Found by: a benchmark
-- Tests: `TestANationalNetworkWithStandbysStarts`, `TestALinkOutlastsASilenceOnALineThatKeepsLosingPackets`, `TestAWalletsAttemptsDoNotGrowWithThePeersThatItCannotReach`, `TestASuccessorGreetsItsPartnersCallersAtOnceAndTheRestSlowly`, `TestNodesThatAnnounceThemselvesDoNotAllCallTheSameMembers`
+- Tests: `TestANationalNetworkWithStandbysStarts`, `TestANodeThatHasJustTakenOverOnFullMachinesIsGivenTime`, `TestALinkOutlastsASilenceOnALineThatKeepsLosingPackets`, `TestAWalletsAttemptsDoNotGrowWithThePeersThatItCannotReach`, `TestASuccessorGreetsItsPartnersCallersAtOnceAndTheRestSlowly`, `TestNodesThatAnnounceThemselvesDoNotAllCallTheSameMembers`
 
 **How it shows.** `lost-machines --on national` was started once, at fc7a29c5. Over four minutes later every machine was full, with no payments, and the driver had given up on the first wallet's API.
 Connectors took some 50 cores, replicas 40 and the tunnels 37. Ledgers lost their leaders, and standbys took over. One machine had 59,000 connections, and had dialled 525,000.
@@ -22,3 +22,5 @@ In the earlier run, a machine that stayed behind had repeated three million SYNs
 
 **The collapse, on one machine.** With a limit on packets, `small` with standbys does the same. Dials were only a part: ended links, searches for detours, echoes and takeovers each answered a lost packet with more.
 And every node that had met nobody in 2 s called the same eight members, which may be why a few machines stayed behind. [The journal](../full-lines.md) has the changes, their numbers and their cost. The small network now starts on lines where it did not.
+
+**On 288 cores, with the first of those changes,** the SYNs were gone, but pairs traded places 75 times a second on full machines. A leader now [goes by its machine's idle time](../full-lines.md#full-machines), and a takeover does less work.
