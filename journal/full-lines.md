@@ -10,10 +10,8 @@ Idle, the network needs about 2,300 packets a second for each host. It is *calm*
 
 | Packets a second for each host | Before | After |
 |---|---|---|
-| 7,000 | Not calm in 30 s, with 206 nodes unready and 208 takeovers | Calm after 23 s, with 144 takeovers |
-| 5,500 | Not run | **Not calm** in 30 s, with 146 nodes unready |
-
-Those runs came before the changes for full machines, below.
+| 7,000 | Not calm in 30 s, with 206 nodes unready and 208 takeovers | Calm after 27 s, with 138 takeovers |
+| 5,500 | Not run | **Not calm** in 45 s, with 138 nodes unready |
 
 ## What grows with what
 
