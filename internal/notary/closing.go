@@ -33,15 +33,16 @@ const (
 
 // closer is the part of a seat that closes its past.
 type closer struct {
-	stance     tally.Stance
-	planned    closing.Span     // The span that it last looked over.
-	followed   bool             // The keeper knows of the committee.
-	working    bool             // A job is under way.
-	retry      protocol.Instant // When one that has failed may be run again.
-	drawing    *stroll          // Of the latest draft.
-	draft      *closing.Draft
-	drawnFloor uint64 // The floor that the draft will allow.
-	signatures votes  // The latest from each member, not yet checked.
+	stance      tally.Stance
+	planned     closing.Span     // The span that it last looked over.
+	followed    bool             // The keeper knows of the committee.
+	working     bool             // A job is under way.
+	retry       protocol.Instant // When one that has failed may be run again.
+	drawing     *stroll          // Of the latest draft.
+	soughtUntil protocol.Instant // The latest closed deadline that a caller has asked about.
+	draft       *closing.Draft
+	drawnFloor  uint64 // The floor that the draft will allow.
+	signatures  votes  // The latest from each member, not yet checked.
 }
 
 // closable is how far the member would let the log close, by its own clock.
@@ -143,6 +144,7 @@ func (s *seat) drawClosing() {
 	}
 	span := closing.Span{From: count.From, Until: count.Closed}
 	drawing := &stroll{lasts: strollTime(span, s.closable()), stopped: s.stopped}
+	drawing.hurried.Store(s.soughtUntil > span.From)
 	s.drawing, pages = drawing, pages.Resting(drawing.read)
 	s.beside(func() func() {
 		last := pages.Load(count.ClosedOn)
@@ -196,7 +198,7 @@ func (s *seat) askClosing(caller string, terms *protocol.Terms) {
 	// A member that has no log may have closings beyond its count.
 	if at := s.position(); s.keeper != nil && (terms.Deadline <= at.Closed || s.stranded()) {
 		s.keeper.Ask(caller, terms, terms.Deadline <= at.Sealed)
-		if s.drawing != nil && terms.Deadline > at.Sealed {
+		if s.soughtUntil = max(s.soughtUntil, terms.Deadline); s.drawing != nil && terms.Deadline > at.Sealed {
 			s.drawing.hurried.Store(true)
 		}
 	}
