@@ -132,3 +132,6 @@ func (d *Directory) All() []Member {
 	}
 	return d.membersOf(d.Signed.Names()...)
 }
+
+// Large reports whether the network has so many ledgers that what each wallet does for each connector would be most of its work.
+func (d *Directory) Large() bool { return len(d.Ledgers) > 64 }

@@ -246,7 +246,7 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 	if chores {
 		n.nextChores = n.clock.Add(choreEvery)
 		n.wakeAt(n.nextChores)
-		n.rounds.Starved = n.ledgers.Starved()
+		n.rounds.Starved, n.rounds.Large = n.ledgers.Starved(), n.network.Large()
 		n.callRoll()
 		n.confirmDirectory()
 		n.expirePledges()

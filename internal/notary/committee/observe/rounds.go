@@ -12,6 +12,8 @@ import (
 const (
 	// busyRate is the answers a second that call for ledgers' longest beat. Other rates call for a beat in proportion.
 	busyRate = 1700
+	// A large network is on many machines, where a short beat's packets cost more time than it saves. Its rate counts largeWeight times.
+	largeWeight = 3
 	// A network that is starved passes fewer payments, and must not take that for a reason to gather less. So
 	// each strainStep by which the notary waits for a CPU counts its rate once more, up to mostStrained times.
 	strainStep   = 250 * time.Microsecond
@@ -35,6 +37,8 @@ const (
 type Rounds struct {
 	// Starved says that many ledgers are short of CPU. The few payments that then arrive say nothing of the load.
 	Starved bool
+	// Large says that the network is.
+	Large bool
 
 	every time.Duration
 	since protocol.Instant // When the first answer began to wait. Zero if none has.
@@ -109,6 +113,9 @@ func (r *Rounds) wanted(lasted time.Duration) time.Duration {
 		return protocol.LongestBeat
 	}
 	perSecond := float64(r.answers) / lasted.Seconds()
+	if r.Large {
+		perSecond *= largeWeight
+	}
 	return time.Duration(float64(protocol.LongestLedgerBeat)*perSecond/busyRate) * min(max(r.strain/strainStep, 1), mostStrained)
 }
 
