@@ -39,7 +39,7 @@ func (m *Room) Code(c *wire.Coder) {
 	c.Fields(&m.Ledger, &m.Room, &m.Share, &m.Prompt, &m.Excess, &m.Paused, &m.Capped, &m.Small)
 }
 
-// Crowded is a connector's word that its machine is short of CPU. Percent is how much of its time is not idle, in which stolen time counts twice.
+// Crowded is a connector's or a notary's word that its machine is short of CPU. Percent is how much of its time is not idle, in which stolen time counts twice.
 // It stands for CrowdedFor.
 type Crowded struct{ Percent uint64 }
 

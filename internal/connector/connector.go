@@ -59,6 +59,7 @@ type Connector struct {
 	prices     prices.Desk
 	watchers   map[string]bool
 	complained protocol.Instant // When we last told them of a crowded machine.
+	complaint  node.Crowding    // What it then said.
 	pledged    *protocol.Pledge // The latest that all of those have.
 	charters   protocol.Chartered
 	retrusted  bool       // Our trust has changed, and no longer accepts some of those.

@@ -33,4 +33,7 @@ func TestAConnectorTellsItsUsersOfACrowdedMachine(t *testing.T) {
 	if first, later := told(node.Crowded, time.Second), told(node.Crowded, protocol.CrowdedFor); first != 1 || later != 1 {
 		t.Errorf("it was told %d times at first, and %d times before that word ended", first, later)
 	}
+	if little, much := told(node.Crowded+muchWorse-1, time.Second), told(node.Robbed, time.Second); little != 0 || much != 1 {
+		t.Errorf("it was told %d times of a little worse, and %d times of much worse", little, much)
+	}
 }
