@@ -10,6 +10,8 @@ const (
 	// Crowded is where work is worth moving to another machine, if that is less so by crowdingMargin.
 	Crowded        Crowding = 90
 	crowdingMargin Crowding = 30
+	// Robbed is more than a machine can reach by its own work, however heavy. Its host is taking a good part of it.
+	Robbed Crowding = 105
 	// Settling is how long a network is given to get used to a heavy load, in which no work is moved for being slow. All machines
 	// are crowded then, and each move makes work. See journal/the-start.md.
 	Settling = 12 * time.Second

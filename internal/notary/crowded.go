@@ -9,10 +9,9 @@ import (
 
 // A member whose host takes its CPU misses most seals, and so costs its committee a block in each beat. It says so itself, and
 // wallets move to a committee without it. They must all move together, or batches would be split, so it is the notary that judges.
+// A machine that is only full of its own work does not count, since that would follow the committee.
 
 const (
-	// robbed is more than a machine can reach by its own work, which would only follow the committee.
-	robbed node.Crowding = 105
 	// The readings are averaged over robbedMemory, since a move costs more than a bad second.
 	robbedMemory = 4 * time.Second
 	// robbedFor outlasts the lulls of a bad host.
@@ -30,7 +29,7 @@ type crowding struct {
 // tellCrowded is a chore.
 func (n *Notary) tellCrowded() {
 	c := &n.crowding
-	if c.average += (float64(c.latest) - c.average) * float64(choreEvery) / float64(robbedMemory); c.average >= float64(robbed) {
+	if c.average += (float64(c.latest) - c.average) * float64(choreEvery) / float64(robbedMemory); c.average >= float64(node.Robbed) {
 		c.until, c.word.Percent = n.clock.Add(robbedFor), uint64(c.average)
 	}
 	if n.clock >= c.until || c.told != 0 && n.clock.Sub(c.told) < protocol.CrowdedFor*2/3 {

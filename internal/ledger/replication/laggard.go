@@ -153,9 +153,9 @@ func (g *Group) tickLaggard() {
 	}
 }
 
-// machine is how crowded a leader's is. While the network settles under a new load, that is not known.
+// machine is how crowded a leader's is. While the network settles under a new load, that is not known, unless the load cannot explain it.
 func (g *Group) machine() node.Crowding {
-	if loaded := g.ticks - g.unloadedTick; loaded > 0 && loaded < int(node.Settling/TickEvery) {
+	if loaded := g.ticks - g.unloadedTick; loaded > 0 && loaded < int(node.Settling/TickEvery) && g.crowding < node.Robbed {
 		return 0
 	}
 	return g.crowding

@@ -99,7 +99,7 @@ func (m *Market) Step(p *Peer, input any) {
 	case *protocol.Room:
 		m.roomed(p, msg)
 	case *protocol.Crowded:
-		if !m.Settling() || p.Role == config.Notary { // That has taken its time already.
+		if !m.Settling() || node.Crowding(msg.Percent) >= node.Robbed {
 			p.machine, p.machineUntil = node.Crowding(msg.Percent), m.now.Add(protocol.CrowdedFor)
 		}
 	case *protocol.Limits:
