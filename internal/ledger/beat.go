@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -50,6 +51,9 @@ type beating struct {
 	onset    int                      // How many more ticks that has.
 	sudden   time.Duration            // The beat that it calls for.
 	starved  int                      // For how many more ticks it counts as that.
+
+	escrows, settlements flow.Hurry
+	overdue              bool // A payment that waits for the next entry is, and so is worth an extra one by itself.
 }
 
 // phaseOf is that of a ledger's beats and ticks. Were all ledgers in step, a payment would wait a whole beat at each, and not half of one.
@@ -185,10 +189,20 @@ func (l *leader) tellBeat(c *caller) {
 	}
 }
 
+// awaitEntry takes note of an escrow or a verdict that waits for one.
+func (l *leader) awaitEntry(kind *flow.Hurry, deadline protocol.Instant) {
+	if kind.Due(l.now, deadline) != protocol.Never {
+		l.overdue = true
+	}
+}
+
 // extraAt is when the escrows that wait are worth an entry ahead of the beat, or Never. Only idle CPU is spent on that, and only while commits keep up.
 func (l *leader) extraAt(now protocol.Instant) protocol.Instant {
 	beat, at := l.entryBeat(), max(now, l.entered.Add(extraGap))
 	spared := time.Duration(l.intake.Escrows()+l.verdicts.Heard()) * beat.Next(l.entered+1).Sub(at)
+	if l.overdue {
+		spared += extraWorth
+	}
 	if beat.Every < protocol.LongestLedgerBeat || len(l.proposals) > 0 || float64(spared)*float64(l.leisure) < float64(extraWorth) {
 		return protocol.Never
 	}

@@ -144,6 +144,7 @@ func (l *leader) enter(now protocol.Instant, e *book.Entry, commands []*intake.C
 	index := l.group.Propose(l.writer.Finish(*e))
 	l.proposals = append(l.proposals, proposal{index, now, e, commands})
 	l.paced, l.entered, l.commands = l.paced.Add(l.entryGap()), now, l.commands+len(commands)
+	l.overdue = false
 	return index
 }
 

@@ -71,6 +71,7 @@ func newLeader(r *Replica) *leader {
 	l.lookups.room.Size = intake.LaneRoom
 	l.asker = questions.New(r.book, &r.out, &r.shortages, r.directory, l.term)
 	l.verdicts = verdicts.NewDesk(r.book, l.checker, l.intake, l.asker, r.directory)
+	l.verdicts.Queued = func(deadline protocol.Instant) { l.awaitEntry(&l.settlements, deadline) }
 	l.lister = listing.New(r.clock, r.key, protocol.Digest("ledger echoes", &r.seed, &l.term), &r.out)
 	for _, charter := range r.book.Charters() {
 		l.lister.Meet(r.clock, r.directory, charter.Committee.Identities())
@@ -162,6 +163,9 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History, *protocol.Executions, *protocol.GetTenure, *protocol.List,
 			*protocol.ReadHops, *protocol.GetBreaks, *protocol.ListAccounts:
 			l.queueRead(c, m)
+		case *protocol.Prepare:
+			l.awaitEntry(&l.escrows, m.Body.(*protocol.Prepare).Terms.Deadline)
+			l.takeCommand(c, m)
 		default:
 			l.takeCommand(c, m)
 		}

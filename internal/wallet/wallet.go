@@ -133,6 +133,8 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		m(w)
 	case node.Crowding:
 		w.market.Machine = m
+	case node.Leisure:
+		w.receiver.Leisure(m)
 	case node.Strain:
 		w.receiver.Strain(m)
 		w.market.Strain(m)

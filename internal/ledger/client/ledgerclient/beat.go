@@ -27,10 +27,14 @@ func (d Departures) Wait(now protocol.Instant) time.Duration {
 	return max(protocol.Beat(d).Next(now).Sub(now)-d.Every/earlyShare, 0)
 }
 
-// mayWait is how long a request may wait for company here, since it would wait as long at the ledger.
+// mayWait is how long a request may wait for company here, since it would wait as long at the ledger. That makes an entry for one that is overdue.
 func (c *Client) mayWait(body wire.Value) time.Duration {
-	switch body.(type) {
-	case *protocol.Prepare, *protocol.Receive, *protocol.Write:
+	switch m := body.(type) {
+	case *protocol.Prepare:
+		if c.beat.Every > 0 && c.hurry.Due(c.now, m.Terms.Deadline) == protocol.Never {
+			return c.Departures().Wait(c.now)
+		}
+	case *protocol.Receive, *protocol.Write:
 		return c.Departures().Wait(c.now)
 	}
 	return 0

@@ -49,6 +49,7 @@ type Client struct {
 	resumed protocol.Instant   // When some of those were last repeated.
 	line    line
 	beat    protocol.Beat // The leader's, if it has told us.
+	hurry   flow.Hurry
 	gauge   gauge
 	fence   fence
 	// unsent says that a new leader is owed all that is pending. That waits for the

@@ -22,6 +22,9 @@ const maxLightBurden = 256 << 10
 
 // A Desk takes what members say of verdicts, and queues one genuine copy of each for the log. Any that it drops will be asked for.
 type Desk struct {
+	// Queued, if set, is told the deadline of each verdict that goes into the queue.
+	Queued func(deadline protocol.Instant)
+
 	book      *book.Book
 	checker   *proofs.Checker
 	intake    *intake.Queue
@@ -151,6 +154,9 @@ func (d *Desk) take(bearer *config.Member, m *protocol.Verdicts) {
 		p := d.tally.awaited(leaf.Payment, m.Seal.Committee)
 		if p == nil {
 			continue
+		}
+		if d.Queued != nil {
+			d.Queued(p.held.Terms.Deadline)
 		}
 		p.burden = burden{maphash.Comparable(seed, questions.SenderOf(d.directory, p.held)), p.held.Work()}
 		waiting := d.burdens[p.sender] + p.size

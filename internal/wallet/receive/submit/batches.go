@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
 
@@ -24,6 +25,8 @@ type batches struct {
 	added   uint64 // Counts the fast answers.
 	waiters []waiter
 	beat    protocol.Beat
+	hurry   flow.Hurry
+	idle    bool // The machine has CPU to spare for an extra batch.
 }
 
 // A queue is the answers for one committee, under one of our keys.
@@ -33,6 +36,7 @@ type queue struct {
 	fast, slow []protocol.Response
 	before     uint64           // How many had been added before the first of the fast ones,
 	since      protocol.Instant // and when that was.
+	hurried    protocol.Instant // When they leave for one that is overdue, or Never.
 	pressed    bool             // One of those is too near its deadline to wait.
 }
 
@@ -73,7 +77,10 @@ func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bo
 		return
 	}
 	if len(q.fast) == 0 {
-		q.before, q.since, q.pressed = b.added, now, false
+		q.before, q.since, q.pressed, q.hurried = b.added, now, false, protocol.Never
+	}
+	if due := b.hurry.Due(now, terms.Deadline); b.idle {
+		q.hurried = min(q.hurried, due)
 	}
 	q.pressed = q.pressed || terms.Deadline.Sub(b.beat.Next(now)) < lateMargin
 	b.added++
@@ -83,7 +90,7 @@ func (b *batches) add(now protocol.Instant, answer *protocol.Response, repeat bo
 // flush sends the batches that are due, and returns when the next will be, or zero. Late answers and repeats never wait.
 func (b *batches) flush(now protocol.Instant, send func(answers []protocol.Response, fast bool)) (wake protocol.Instant) {
 	for _, q := range b.queues {
-		switch due := b.beat.Next(min(q.since, now)); {
+		switch due := min(b.beat.Next(min(q.since, now)), q.hurried); {
 		case len(q.fast) == 0:
 		case due <= now || q.pressed:
 			for some := range slices.Chunk(q.fast, protocol.MaxAnswers) {

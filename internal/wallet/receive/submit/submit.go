@@ -53,6 +53,9 @@ func New(c *config.Node, out *node.Outbox, m *market.Market) *Desk {
 	}
 }
 
+// SetLeisure says whether the machine has CPU to spare.
+func (d *Desk) SetLeisure(l node.Leisure) { d.batches.idle = l == 1 }
+
 // Reload adopts a new configuration.
 func (d *Desk) Reload(c *config.Node) { d.config = c }
 
