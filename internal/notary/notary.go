@@ -247,11 +247,11 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 		n.nextChores = n.clock.Add(choreEvery)
 		n.wakeAt(n.nextChores)
 		n.rounds.Starved, n.rounds.Large = n.ledgers.Starved(), n.network.Large()
+		n.tellCrowded()
 		n.callRoll()
 		n.confirmDirectory()
 		n.expirePledges()
 		n.weighBacklog()
-		n.tellCrowded()
 		n.inUse = slices.ContainsFunc(n.seats, func(s *seat) bool { return s.charter.Until > n.now && !s.unused() })
 		for _, s := range slices.Backward(n.seats) { // It may remove that one.
 			if s.warnOfDrops(); s.watchEnd() {
