@@ -398,10 +398,13 @@ type Sighting struct {
 	Filled Instant
 	// InDoubt says that a restore may have lost what became of the hop, so the rest shows nothing either way.
 	InDoubt bool
+	// Signature is that of a universal last hop which has executed. Only the payment's origin is shown it.
+	Signature *Signature
 }
 
 func (m *Sighting) Code(c *wire.Coder) {
-	c.Fields(&m.Now, &m.Found, &m.State, &m.Payee, &m.Amount, &m.Expiry, &m.Route, &m.PreparedAt, &m.SettledAt, &m.Crowded, &m.Unvoided, &m.Since, &m.Filled, &m.InDoubt)
+	c.Fields(&m.Now, &m.Found, &m.State, &m.Payee, &m.Amount, &m.Expiry, &m.Route, &m.PreparedAt, &m.SettledAt, &m.Crowded, &m.Unvoided, &m.Since, &m.Filled, &m.InDoubt,
+		wire.Optional(&m.Signature))
 }
 
 // History reads a Page of settled escrows, with proofs, in order of cursor.

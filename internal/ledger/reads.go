@@ -174,7 +174,7 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 		}
 		return nil, protocol.NotFound
 	case *protocol.Probe:
-		s := sight(l.book, m, in.one(l.book.Kept(m.Escrow, false)), now)
+		s := sight(l.book, c.Name, m, in.one(l.book.Kept(m.Escrow, false)), now)
 		s.Since = max(l.service.since, l.book.Window().Opened) // A shut ledger takes no hops.
 		if l.book.Window().Shut() {
 			s.Since = now
@@ -221,7 +221,7 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 	return nil, protocol.Malformed
 }
 
-func sight(b *book.Book, m *protocol.Probe, e *protocol.Escrow, now protocol.Instant) *protocol.Sighting {
+func sight(b *book.Book, asker string, m *protocol.Probe, e *protocol.Escrow, now protocol.Instant) *protocol.Sighting {
 	inDoubt := e == nil && b.Window().Covers(&protocol.Terms{Deadline: m.Deadline}) || e != nil && b.Window().Doubts(e, m.Payment)
 	if e == nil || e.Terms.Mode == protocol.Plain || e.Terms.ID() != m.Payment {
 		if b.Barred(m.Payment) {
@@ -235,6 +235,8 @@ func sight(b *book.Book, m *protocol.Probe, e *protocol.Escrow, now protocol.Ins
 	}
 	if e.State != protocol.Executed {
 		s.Route = e.Route.Digest()
+	} else if e.Terms.Mode == protocol.Universal && len(e.Route.Letters) == 1 && e.Route.Origin == asker && e.Acceptance != nil {
+		s.Signature = new(e.Acceptance.Signature)
 	}
 	return s
 }

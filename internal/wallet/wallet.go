@@ -89,7 +89,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Slots.Details
 	w.market.Payee, w.market.Payer = w.sender.ExpectToPay, postbox.Expect
 	w.equip(c)
-	w.sender.Originals, w.sender.Claim = w.receiver.Received, w.claimFor
+	w.sender.Originals, w.sender.Claim, w.sender.PaidOut = w.receiver.Received, w.claimFor, w.replays.PaidOut
 	w.sender.PaidMeanwhile = func(e *protocol.Escrow) { w.replays.Signatures.Note(w.home.Client, e, e.Terms.ID()) }
 	w.setTime(now)
 	return w, nil

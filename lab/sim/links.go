@@ -127,6 +127,11 @@ func (p *process) send(e node.Envelope) {
 	if _, signed := e.Message.(*protocol.Signed); signed && p.spec.signedLost {
 		return
 	}
+	if reply, ok := e.Message.(*protocol.Reply); ok && p.spec.signedLost {
+		if seen, ok := reply.Body.(*protocol.Sighting); ok {
+			seen.Signature = nil
+		}
+	}
 	payer := p.meter.Charge(p.Role)
 	p.network.scratch = wire.AppendMessage(p.network.scratch[:0], e.Message)
 	p.meter.Charge(payer)

@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 // The receiver's wallet is back, and in touch with everybody, long before the first hop expires.
 func TestAnOriginClaimsThoughTheReceiversWalletDiedBeforeTheNewsOfItsClaim(t *testing.T) {
-	bugs.Open(t, 5131, bugs.Always)
 	s := newStory(t, lines(t, oneConnector))
 	s.keepsFiles = true
 	defer s.close()

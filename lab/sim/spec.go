@@ -26,7 +26,7 @@ type spec struct {
 	foundAhead bool
 	sleepy     bool          // Wallets link only to the peers in use, as in a large network.
 	roomless   bool          // Connectors do not tell their room, so every payment is proposed.
-	signedLost bool          // No Signed arrives, so only connectors claim.
+	signedLost bool          // No Signed arrives, and no Sighting has a signature, so only connectors claim.
 	downtime   time.Duration // What every connector allows itself.
 
 	// Each is drawn afresh every time, up to this much.

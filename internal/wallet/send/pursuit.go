@@ -29,6 +29,8 @@ type pursuit struct {
 	postedBy string
 	// shownSignature says that the receiver's wallet has sent us one for it.
 	shownSignature bool
+	// fetching says that the last ledger has our question about that, or has answered it with one.
+	fetching bool
 	// lookBeforeSpare was the last look when the spare came.
 	lookBeforeSpare *blame.Look
 	aftermath

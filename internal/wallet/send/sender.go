@@ -38,6 +38,8 @@ type Sender struct {
 	Originals func(account string, id protocol.PaymentID, since protocol.Instant, done func(customer.Received, protocol.Refusal))
 	// Claim, if set, claims the hops of some attempts with signatures from their receivers' wallet.
 	Claim func(receiver string, signed []protocol.PaymentSignature)
+	// PaidOut must be set if Claim is. It does the same with a signature from an attempt's last ledger.
+	PaidOut func(receiver string, first *protocol.Prepare, hops []protocol.Hop, signature protocol.Signature)
 	// PaidMeanwhile, if set, is given each executed escrow that a sweep reads. The stream may never have shown it.
 	PaidMeanwhile func(*protocol.Escrow)
 	// Quotes prices the orders that it would take.

@@ -62,7 +62,26 @@ func (s *Sender) useSpare(p *payment) {
 		s.Claim(receiver.Wallet, []protocol.PaymentSignature{*spare})
 	case s.lacksSpare(p, receiver.Wallet): // An earlier process may have had it.
 		s.out.Send(receiver.Wallet, &protocol.WantSpare{Payment: p.id})
+		s.fetchSignature(p, receiver.Wallet)
+	case p.awaitsClaims() && s.now >= s.claimBy(p): // The one that we were shown may have been false.
+		s.fetchSignature(p, receiver.Wallet)
 	}
+}
+
+// fetchSignature asks the last ledger itself. The receiver's wallet may be down, or have died before it could make a spare.
+func (s *Sender) fetchSignature(p *payment, receiver string) {
+	if p.pursue(); p.fetching {
+		return
+	}
+	last := len(p.Hops) - 1
+	question := &protocol.Probe{Escrow: p.escrows()[last], Payment: p.id, Deadline: p.Deadline}
+	p.fetching = s.probe(p.Order.Sender, p.Hops[last].Ledger, question, p.ticket().reply(func(p *payment, r *protocol.Reply) {
+		seen, ok := r.Body.(*protocol.Sighting)
+		if p.fetching = ok && seen.State == protocol.Executed && seen.Signature != nil; p.fetching && s.Restores.Knows(p.Hops) {
+			p.shownSignature = true
+			s.PaidOut(receiver, &protocol.Prepare{Slot: p.slot, Terms: p.terms}, p.Hops, *seen.Signature)
+		}
+	}))
 }
 
 // needsSpare goes by our last look. From claimBy there is no time for another, so only one that was taken

@@ -14,12 +14,16 @@ import (
 // Each hop goes by its own expiry, since the one after it may have executed long ago.
 func (d *Desk) Signed(network *config.Directory, receiver string, first *protocol.Prepare, hops []protocol.Hop, m *protocol.PaymentSignature) {
 	last := len(hops) - 1
-	switch {
-	case last < 1:
-	case !speaksFor(network, m.Replica, hops[last].Ledger), !m.PaidOut(first.Terms.Escrows(first.Slot, hops)[last]):
-	case first.Terms.Accepted(&protocol.Proof{Signature: m.Signature}):
-		d.witnessed.Put(m.Payment, m.Signature)                                                     // Our own ledger may be lost too.
-		d.claim(d.now, ledgerclient.Party{Member: receiver}, first, hops, m.Signature, math.MaxInt) // There is one for each of our own attempts at most.
+	if last > 0 && speaksFor(network, m.Replica, hops[last].Ledger) && m.PaidOut(first.Terms.Escrows(first.Slot, hops)[last]) {
+		d.PaidOut(receiver, first, hops, m.Signature)
+	}
+}
+
+// PaidOut is Signed for a caller that has the last ledger's word already.
+func (d *Desk) PaidOut(receiver string, first *protocol.Prepare, hops []protocol.Hop, signature protocol.Signature) {
+	if first.Terms.Accepted(&protocol.Proof{Signature: signature}) {
+		d.witnessed.Put(first.Terms.ID(), signature)                                              // Our own ledger may be lost too.
+		d.claim(d.now, ledgerclient.Party{Member: receiver}, first, hops, signature, math.MaxInt) // There are two for each of our own attempts at most.
 	}
 }
 
