@@ -23,6 +23,8 @@ func init() {
 	wire.Register[Disclaim](164)
 	wire.Register[Signed](165)
 	wire.Register[Prove](166)
+	wire.Register[WantKept](168)
+	wire.Register[Kept](169)
 	wire.Register[WantSpare](175)
 }
 
@@ -182,6 +184,7 @@ func (m *Disclaim) Code(c *wire.Coder) { c.Fields(&m.Ledger, &m.Escrow, &m.Payme
 const MaxSigned = 256
 
 // Signed goes from a receiver's wallet to the origin of universal payments that have executed on its ledger.
+// If that is silent, it goes to connectors too, without the ledger's word.
 type Signed struct {
 	Payments []PaymentSignature
 	// Spare asks the origin only to keep them, in case it loses the wallet. Otherwise the wallet has lost its ledger.
@@ -195,6 +198,17 @@ func (m *Signed) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments), &m.Spare
 type WantSpare struct{ Payment PaymentID }
 
 func (m *WantSpare) Code(c *wire.Coder) { c.Fields(&m.Payment) }
+
+// WantKept goes from a receiver's wallet to the origin of up to MaxSigned universal payments that have executed on its ledger.
+// It tells its customers once it has the answer.
+type WantKept struct{ Payments []PaymentID }
+
+func (m *WantKept) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments)) }
+
+// Kept is that answer: the origin's ledger no longer holds these payments' first hops, and its own disk has synced what it saw of them.
+type Kept struct{ Payments []PaymentID }
+
+func (m *Kept) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments)) }
 
 // A PaymentSignature is a universal payment's acceptance, with the last ledger's word that its hop has executed.
 type PaymentSignature struct {

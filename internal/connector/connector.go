@@ -79,6 +79,7 @@ type Connector struct {
 	forwards  map[protocol.Hash]*forward // By the key of the onward slot.
 	searches  node.Delays[*search]
 	doubts    doubts
+	spares    spares
 	consents  consents.Giver
 	room      room // For the payments that we have admitted, until their incoming escrows settle.
 
@@ -163,6 +164,8 @@ func (c *Connector) hearWallet(now protocol.Instant, from string, input any) {
 	case *protocol.Lock:
 		c.lines.hear(now, from, &c.out)
 		c.lock(from, m)
+	case *protocol.Signed:
+		c.spares.take(from, m)
 	case *protocol.Remind:
 		c.consents.Remind(from, m.Payment)
 	case *protocol.Release:
@@ -186,6 +189,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.promptLedgers()
 	c.carryVerdicts()
 	c.reviewUnclaimed()
+	c.useSpares()
 	c.reconciler.Ready(now)
 	c.announceRoom()
 	c.consents.Send(&c.out)

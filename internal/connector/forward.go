@@ -20,6 +20,8 @@ type forward struct {
 	again   bool // We had prepared it, and its ledger has begun a new era since.
 	adopted bool // Another run filled the slot.
 
+	hasSpare bool // See spares.go.
+
 	from, to        *account
 	allotment       *liquidity.Allotment // While our money is locked, or about to be.
 	place           place

@@ -90,6 +90,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.market.Payee, w.market.Payer = w.sender.ExpectToPay, postbox.Expect
 	w.equip(c)
 	w.sender.Originals, w.sender.Claim, w.sender.PaidOut = w.receiver.Received, w.claimFor, w.replays.PaidOut
+	w.sender.WhenSynced = w.replays.Signatures.WhenSynced
 	w.sender.PaidMeanwhile = func(e *protocol.Escrow) { w.replays.Signatures.Note(w.home.Client, e, e.Terms.ID()) }
 	w.setTime(now)
 	return w, nil

@@ -120,6 +120,15 @@ func (p *process) peer(m *machine) *peer {
 	return p.peers[m.Name]
 }
 
+// hideSignature takes that out of a message, if it has a Sighting.
+func hideSignature(m wire.Value) {
+	if reply, ok := m.(*protocol.Reply); ok {
+		if seen, ok := reply.Body.(*protocol.Sighting); ok {
+			seen.Signature = nil
+		}
+	}
+}
+
 func (p *process) send(e node.Envelope) {
 	if _, room := e.Message.(*protocol.Room); p.named[e.To] == nil || room && p.spec.roomless {
 		return
@@ -127,10 +136,8 @@ func (p *process) send(e node.Envelope) {
 	if _, signed := e.Message.(*protocol.Signed); signed && p.spec.signedLost {
 		return
 	}
-	if reply, ok := e.Message.(*protocol.Reply); ok && p.spec.signedLost {
-		if seen, ok := reply.Body.(*protocol.Sighting); ok {
-			seen.Signature = nil
-		}
+	if p.spec.signedLost {
+		hideSignature(e.Message)
 	}
 	payer := p.meter.Charge(p.Role)
 	p.network.scratch = wire.AppendMessage(p.network.scratch[:0], e.Message)

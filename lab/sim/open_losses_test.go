@@ -21,7 +21,6 @@ func TestAConnectorThatIsStarvedBeyondItsGapLosesNothing(t *testing.T) {
 }
 
 func TestAPaymentWhoseOriginIsDownThroughTheOutageIsBorneByItsSender(t *testing.T) {
-	bugs.Open(t, 2408, bugs.Always)
 	longOutage.play(t, func(d *disaster) {
 		d.keepTheOriginDown()
 		d.awaitBooks()
@@ -58,7 +57,6 @@ func TestAKeyPaysOnceThoughItsLedgerGoesBackWhileEveryWitnessIsDown(t *testing.T
 }
 
 func TestAReceiverThatWasToldPaidKeepsThePaymentThoughBothWalletsLoseTheirDisks(t *testing.T) {
-	bugs.Open(t, 2684, bugs.Always)
 	flight{ledgers: "AB", lost: "B", answer: 100 * ms, down: 200 * ms, outage: time.Minute}.play(t, func(d *disaster) {
 		d.loseEverySignature("AB")
 		d.unaudited = true
@@ -127,7 +125,7 @@ func TestAnOrderThatWasDismissedAndToldRefundedIsNotThenPaid(t *testing.T) {
 	bugs.Open(t, 6060, bugs.Always)
 	attack(t, func(d *disaster) {
 		o, c0 := d.send(time.Second, client.Universal, workload.Accept, 20*time.Second), d.named["c0"]
-		o.Receiver = "B:1"
+		o.Receiver, d.listener = "B:1", hideSightedSignatures
 		d.lose("A", 1500*ms, 4*time.Second, time.Second)
 		d.at(4*time.Second, func() { c0.kill(kept) })
 		d.at(4500*ms, func() { startEmpty(d.named["A/wallet"]); startEmpty(d.named["B/wallet"]) })

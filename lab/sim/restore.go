@@ -16,7 +16,6 @@ import (
 	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/restore/halt"
-	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -184,21 +183,25 @@ func (d *disaster) drawRestores() {
 
 // lose backs a ledger up at one time, destroys it at a later one, and restores it after an outage.
 func (d *disaster) lose(id string, backUp, down, outage time.Duration) {
-	var backup *memdisk.Disk
-	var copied *machine
+	var restore func()
 	d.restored = append(d.restored, id)
-	d.at(backUp, func() {
-		d.say("%s is backed up", id)
-		copied = d.leader(id)
-		backup = copied.disk.(*ledgerDisk).CrashClone(vfs.CrashCloneCfg{})
-	})
-	d.at(down+1, func() {
-		d.struck = true
-		for _, m := range d.replicas(id) {
-			m.kill(empty)
-		}
-	})
-	d.at(down+outage, func() {
+	d.at(backUp, func() { restore = d.backUp(id) })
+	d.at(down+1, func() { d.destroy(id) })
+	d.at(down+outage, func() { restore() })
+}
+
+func (d *disaster) destroy(id string) {
+	d.struck = true
+	for _, m := range d.replicas(id) {
+		m.kill(empty)
+	}
+}
+
+func (d *disaster) backUp(id string) (restore func()) {
+	d.say("%s is backed up", id)
+	copied := d.leader(id)
+	backup := copied.disk.(*ledgerDisk).CrashClone(vfs.CrashCloneCfg{})
+	return func() {
 		copied.disk.(*ledgerDisk).Disk = backup
 		era, err := ledger.Restore(copied.config, backup, ledger.RestoreOptions{Now: copied.clock(), Seed: keyOf(fmt.Sprint(id, d.now)).Public()})
 		if err != nil {
@@ -211,7 +214,7 @@ func (d *disaster) lose(id string, backUp, down, outage time.Duration) {
 			m.start()
 		}
 		d.confirm(id, era.ID)
-	})
+	}
 }
 
 // confirm is the provider's word that money may leave in an era. It is given as soon as the wallet will take it.

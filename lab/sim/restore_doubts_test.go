@@ -19,6 +19,9 @@ func (d *disaster) doubts(ledger string) []protocol.Break {
 	return slices.DeleteFunc(d.do(ledger, &protocol.GetBreaks{}).Body.(*protocol.Breaks).Breaks, func(x protocol.Break) bool { return !openDoubt(x) })
 }
 
+// hideSightedSignatures is a listener that keeps origins from reading a signature on its last ledger.
+func hideSightedSignatures(_ *machine, e node.Envelope) { hideSignature(e.Message) }
+
 // One offer is declined after the backup. Another is still open, and keeps its connector from finishing before that goes silent.
 func TestAConnectorThatHasReportedAndGoneSilentKeepsNoEscrowLockedPastAWaiver(t *testing.T) {
 	slow.Medium(t)
@@ -105,9 +108,10 @@ func (d *disaster) keepTheOriginDown() {
 	d.runUntil(d.end)
 }
 
-// The sender's wallet cannot claim, and its hop expires while the ledgers between are down. The connector that is left unpaid lists that.
+// The sender's wallet cannot claim, the receiver's reaches no connector, and the first hop expires while the ledgers between are down. The connector that is left unpaid lists that.
 func TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce(t *testing.T) {
 	longOutage.play(t, func(d *disaster) {
+		d.spec.signedLost = true
 		d.keepTheOriginDown()
 		owed := slices.DeleteFunc(d.awaitBooks().breaks["C"], openDoubt)
 		if len(owed) != 1 || owed[0].Kind != protocol.Unpaid || owed[0].Payee != "c3" || owed[0].Amount != 102 {
@@ -216,7 +220,7 @@ func TestAnOrderThatIsDismissedWhileItsKeyIsInDoubtEndsOnceItsConnectorReports(t
 	for action, want := range map[workload.Action]client.State{workload.Decline: client.Refunded, workload.Accept: client.Paid} {
 		attack(t, func(d *disaster) {
 			o, c0 := d.send(time.Second, client.Universal, action, 20*time.Second), d.named["c0"]
-			o.Receiver = "B:1"
+			o.Receiver, d.listener = "B:1", hideSightedSignatures
 			d.lose("A", 1500*ms, 4*time.Second, time.Second)
 			d.at(4*time.Second, func() { c0.kill(kept) })
 			d.at(4500*ms, func() { startEmpty(d.named["A/wallet"]); startEmpty(d.named["B/wallet"]) })

@@ -136,3 +136,13 @@ func TestASignatureReachesAnOriginsStandby(t *testing.T) {
 		t.Error("the receiver was never told before the loss")
 	}
 }
+
+// Each connector sees its outgoing hop refunded, and so has no use for the signature.
+func TestNoConnectorClaimsWithTheSignatureOfAReceiverThatDeclines(t *testing.T) {
+	declineAnd(t, 0, func(d *disaster) {
+		_, signed := d.signAnyway(30 * ms)
+		for _, connector := range []string{"c1", "c2", "c3"} {
+			d.sendAsReceiver(connector, &protocol.Signed{Payments: []protocol.PaymentSignature{signed}, Spare: true})
+		}
+	})
+}

@@ -1,5 +1,5 @@
 // Package localcopy keeps a wallet's or a connector's latest records of some kind on its own disk, since they are needed only when a ledger is lost.
-// No core waits for a write, so a disk that fails or hangs holds up no payment.
+// No money waits for a write, so a disk that fails or hangs holds up no payment.
 package localcopy
 
 import (
@@ -26,6 +26,8 @@ const (
 	headerSize = len(mark) + 6
 
 	syncEvery = time.Second
+	// syncSoonest replaces that while somebody waits, so that many still share a sync.
+	syncSoonest = 20 * time.Millisecond
 	// maxWaiting bounds the bytes that a slow disk has yet to take.
 	maxWaiting = 8 << 20
 )
@@ -40,6 +42,7 @@ type Jotter struct {
 	waiting  []byte
 	written  []byte // What the last job was given.
 	readings []reading
+	syncs    []func() // See WhenSynced.
 	unsynced bool
 	synced   protocol.Instant
 	job      atomic.Int32 // idle, running or awaited.
@@ -86,6 +89,15 @@ func (j *Jotter) Read(wanted func(record []byte) bool, done func(records [][]byt
 	}
 }
 
+// WhenSynced calls done once the records so far are synced, or the disk has failed.
+func (j *Jotter) WhenSynced(done func()) {
+	if j.unsynced || len(j.waiting) > 0 || j.Busy() {
+		j.syncs = append(j.syncs, done)
+	} else {
+		done()
+	}
+}
+
 // Busy reports whether a job is under way. If so, its end brings another round.
 func (j *Jotter) Busy() bool {
 	return j.job.CompareAndSwap(running, awaited) || j.job.Load() == awaited
@@ -96,16 +108,21 @@ func (j *Jotter) Behind() bool { return len(j.waiting) > 0 }
 
 // Ready ends a round.
 func (j *Jotter) Ready(now protocol.Instant, out *node.Outbox) {
-	j.unsynced = j.unsynced || len(j.waiting) > 0
-	sync := j.unsynced && now.Sub(j.synced).Abs() >= syncEvery
+	j.unsynced = j.unsynced || len(j.waiting)+len(j.syncs) > 0
+	every := syncEvery
+	if len(j.syncs) > 0 {
+		every = syncSoonest
+	}
+	sync := j.unsynced && now.Sub(j.synced).Abs() >= every
 	due := len(j.waiting)+len(j.readings) > 0 || sync
 	if due && j.Busy() {
 		return
 	}
+	var syncs []func()
 	if sync {
-		j.unsynced, j.synced = false, now
+		j.unsynced, j.synced, syncs, j.syncs = false, now, j.syncs, nil
 	} else if j.unsynced {
-		out.WakeAt(j.synced.Add(syncEvery))
+		out.WakeAt(j.synced.Add(every))
 	}
 	if !due {
 		return
@@ -120,13 +137,16 @@ func (j *Jotter) Ready(now protocol.Instant, out *node.Outbox) {
 		}
 		found, unread := j.read(readings)
 		j.report(errors.Join(unwritten, unread))
-		if len(readings) == 0 && j.job.CompareAndSwap(running, idle) {
+		if len(readings)+len(syncs) == 0 && j.job.CompareAndSwap(running, idle) {
 			return nil, nil
 		}
 		return Done(func() {
 			j.job.Store(idle)
 			for i, r := range readings {
 				r.done(found[i])
+			}
+			for _, done := range syncs {
+				done()
 			}
 		}), nil
 	})

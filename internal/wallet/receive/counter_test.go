@@ -71,6 +71,15 @@ func (c *counter) keepRecords() {
 	c.Sent = append(others, c.Sent...)
 }
 
+// sayKept is the origin's answer to a message, if that asks whether it has kept some signatures.
+func (c *counter) sayKept(m wire.Value) bool {
+	asked, ok := m.(*protocol.WantKept)
+	if ok {
+		c.Receiver.Step(c.Market.Peer("B/wallet"), &protocol.Kept{Payments: asked.Payments})
+	}
+	return ok
+}
+
 // recordReply is ledger A's answer to a message, if that writes a record, reads a slot or asks whether the ledger is open.
 func (c *counter) recordReply(m wire.Value) *protocol.Reply {
 	request, ok := m.(*protocol.Request)

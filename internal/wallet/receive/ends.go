@@ -23,6 +23,7 @@ func (r *Receiver) offerEnded(o *offer, settled *protocol.Escrow) {
 		r.answers.Thwart(o.id)
 	}
 	r.keepSignature(o, settled)
+	r.awaitKept(o, settled)
 	if o.submits > 0 {
 		r.answering.settling.Took(r.now, r.now.Sub(o.answered))
 	}
@@ -109,11 +110,29 @@ func (r *Receiver) otherEnded(settled protocol.Escrow) {
 // tell announces the payment that an escrow has ended, which may be nil.
 func (r *Receiver) tell(e *protocol.Escrow, view *client.Payment) {
 	switch {
+	case view != nil && paidByClaim(e):
+		r.announceWhenKept(e, *view)
 	case view != nil:
-		r.ended[view.State]++
-		r.home.Announce(e, *view)
+		r.announce(e, *view)
 	case e.State == protocol.Executed && r.Untaken != nil:
 		r.Untaken(e)
+	}
+}
+
+func (r *Receiver) announce(e *protocol.Escrow, view client.Payment) {
+	r.ended[view.State]++
+	r.home.Announce(e, view)
+}
+
+func (r *Receiver) announceWhenKept(e *protocol.Escrow, view client.Payment) {
+	cursor, release := e.Cursor, r.home.HoldCursor(e)
+	tell := func(stands bool) {
+		if release(); stands {
+			r.announce(&protocol.Escrow{State: protocol.Executed, Cursor: cursor}, view)
+		}
+	}
+	if !r.whenKept(e, tell) {
+		tell(true)
 	}
 }
 
@@ -216,7 +235,25 @@ func (r *Receiver) notedLetter(e *protocol.Escrow) *letter.Letter {
 // Views finds the payments to our customers that a page of history ended: one for each of its escrows, or nil.
 // The page was read for an account, or for all if that is empty. It is refused if any record is out of reach.
 func (r *Receiver) Views(account string, page []protocol.Escrow, done func([]*client.Payment, protocol.Refusal)) {
-	r.withLostKeys(func() { r.viewsWithKeys(account, page, false, done) })
+	r.withLostKeys(func() {
+		r.viewsWithKeys(account, page, false, func(views []*client.Payment, refusal protocol.Refusal) {
+			missing := 1
+			kept := func(stands bool) {
+				if !stands {
+					refusal = protocol.Unavailable
+				}
+				if missing--; missing == 0 {
+					done(views, refusal)
+				}
+			}
+			for i, view := range views {
+				if view != nil && r.whenKept(&page[i], kept) {
+					missing++
+				}
+			}
+			kept(true)
+		})
+	})
 }
 
 // viewsWithKeys refuses as Unavailable, unless it is patient, if it would have to wait for a restored ledger to open.

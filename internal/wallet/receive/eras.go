@@ -22,6 +22,7 @@ func (r *Receiver) NewEra() {
 		r.thaw(o)
 	}
 	clear(r.unread)
+	r.keeping.newEra()
 	r.answers.NewEra()
 	r.seenAll, r.relisting.offers, r.relisting.payees = false, nil, nil
 	r.choosing.furthest = 0

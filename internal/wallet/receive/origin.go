@@ -22,6 +22,8 @@ type origin struct {
 
 	warned protocol.Instant // When it was last told that our room for its offers is nearly full.
 
+	lastKept protocol.Instant // When it last sent a Kept.
+
 	// overdue counts, by sender, the answers that each committee has left too long without a verdict.
 	overdue map[protocol.CommitteeID]map[string]int
 }

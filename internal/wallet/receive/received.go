@@ -72,7 +72,7 @@ func (r *Receiver) readReceived(account string, id protocol.PaymentID, since pro
 			case found == nil || len(found.Hops) != 1 || !rec.names(&found.Hops[0].Escrow):
 				done(customer.Received{}, cmp.Or(reply.Refusal, protocol.NotFound))
 			case found.Hops[0].State == protocol.Executed:
-				done(r.receivedIn(&found.Hops[0].Escrow, rec), protocol.OK)
+				r.tellReceived(&found.Hops[0].Escrow, rec, done)
 			case found.Hops[0].State == protocol.Prepared && r.mayBePaid(&found.Hops[0].Escrow, id):
 				done(customer.Received{}, protocol.Unavailable)
 			default:
@@ -80,6 +80,19 @@ func (r *Receiver) readReceived(account string, id protocol.PaymentID, since pro
 			}
 		})
 	})
+}
+
+func (r *Receiver) tellReceived(e *protocol.Escrow, rec *record, done func(customer.Received, protocol.Refusal)) {
+	tell := func(stands bool) {
+		if stands {
+			done(r.receivedIn(e, rec), protocol.OK)
+		} else {
+			done(customer.Received{}, protocol.Unavailable)
+		}
+	}
+	if !r.whenKept(e, tell) {
+		tell(true)
+	}
 }
 
 // mayBePaid reports whether a sender may have been told that a payment is paid, though our ledger has just shown it as held.

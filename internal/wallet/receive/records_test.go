@@ -50,6 +50,9 @@ func (c *counter) told(escrows ...protocol.Escrow) (news []string) {
 			if reply := c.recordReply(sent.Message); reply != nil {
 				inputs = append(inputs, reply)
 			}
+			if c.sayKept(sent.Message) {
+				inputs = append(inputs, nil)
+			}
 		}
 		for _, item := range effects.Notify {
 			news = append(news, string(item.(*customer.Event).Payment.State))
@@ -179,7 +182,7 @@ func TestOnlyOneEscrowIsEverThePaymentWithItsID(t *testing.T) {
 		}, []string{"refunded", "transfer"}},
 		"the sender claims the twin with our signature": {func(c *counter) []string {
 			return c.told(settled(first, protocol.Executed), settled(twin, protocol.Executed))
-		}, []string{"paid", "transfer"}},
+		}, []string{"transfer", "paid"}},
 		"after a restart the twin is shown first": {func(c *counter) []string {
 			c = c.restarted()
 			return slices.Concat(c.told(twin, first), c.told(settled(twin, protocol.Refunded), settled(first, protocol.Executed)))

@@ -33,12 +33,12 @@ func TestAnIncomingPaymentHasOneFinalState(t *testing.T) {
 			// The ledger carries out each claim and hand-back, and keeps records.
 			var finals []client.State
 			var replies []*protocol.Reply
-			for len(changes.Escrows)+len(replies) > 0 {
+			for kept := false; kept || len(changes.Escrows)+len(replies) > 0; {
 				c.Step(clock, "A/0", changes)
 				for _, reply := range replies {
 					c.Step(clock, "A/0", reply)
 				}
-				replies = nil
+				replies, kept = nil, false
 				effects := c.Counter.Ready(clock)
 				changes = &protocol.Changes{Stream: 1, Live: true}
 				settle := func(id protocol.EscrowID, state protocol.State) {
@@ -50,6 +50,7 @@ func TestAnIncomingPaymentHasOneFinalState(t *testing.T) {
 					if reply := c.recordReply(sent.Message); reply != nil {
 						replies = append(replies, reply)
 					}
+					kept = c.sayKept(sent.Message) || kept
 					if r, ok := sent.Message.(*protocol.Request); ok {
 						switch m := r.Body.(type) {
 						case *protocol.Claim:

@@ -66,6 +66,7 @@ type payment struct {
 	needsApproval bool   // Its receiver's wallet has declined a prompt attempt.
 	serial        bool   // Its attempts lock hop by hop.
 	minded        bool   // Its held attempt is among those that are expiring.
+	wantsKept     bool   // Its receiver's wallet waits to hear of that attempt's end.
 
 	proposal
 	locking

@@ -40,6 +40,8 @@ type Sender struct {
 	Claim func(receiver string, signed []protocol.PaymentSignature)
 	// PaidOut must be set if Claim is. It does the same with a signature from an attempt's last ledger.
 	PaidOut func(receiver string, first *protocol.Prepare, hops []protocol.Hop, signature protocol.Signature)
+	// WhenSynced, which must be set, calls done once our disk has the signatures of the first hops that Changed has been given.
+	WhenSynced func(done func())
 	// PaidMeanwhile, if set, is given each executed escrow that a sweep reads. The stream may never have shown it.
 	PaidMeanwhile func(*protocol.Escrow)
 	// Quotes prices the orders that it would take.
@@ -91,6 +93,8 @@ type Sender struct {
 
 	standing flow.Recent[protocol.Address, bool] // Receivers that lately accepted automatically.
 	appeals  flow.Limit
+
+	assurances assurances
 
 	tenure
 	gate   *admission.Gate[*payment]
@@ -149,6 +153,8 @@ func (s *Sender) Step(from *market.Peer, input any) {
 	switch m := input.(type) {
 	case *protocol.Answer:
 		s.hear(from, m)
+	case *protocol.WantKept:
+		s.wantKept(from.Name, m.Payments)
 	case *protocol.Progress:
 		if p := s.attempts[m.Payment]; p != nil {
 			s.progressed(p, from, m)
@@ -211,6 +217,7 @@ func (s *Sender) Ready() protocol.Instant {
 	s.followEra()
 	s.gate.EndRound(s.now)
 	s.shed()
+	s.tellKept()
 	s.claimExpiring()
 	s.wakePayments()
 	s.letIn()

@@ -337,6 +337,9 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 	s.answerWaiters(p)
 	s.readFor(p)
 	delete(s.Sweep.Loose, slots.KeyOf(&e.Slot))
+	if e.State != protocol.Prepared {
+		s.firstHopEnded(p)
+	}
 	switch e.State {
 	case protocol.Prepared:
 		s.held(p)

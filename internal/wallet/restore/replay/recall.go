@@ -2,10 +2,11 @@ package replay
 
 import (
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/protocol"
 )
 
-// An origin that has restarted has forgotten what it saw paid. So it asks the receiver's wallet about each first hop that outlasts a restore.
+// An origin that has restarted has forgotten what it saw paid. So it asks the receiver's wallet and ledger about each first hop that outlasts a restore.
 
 type recall struct {
 	receiver, ledger string
@@ -18,8 +19,17 @@ type recall struct {
 func (d *Desk) askReceiver(e *protocol.Prepare, payment protocol.PaymentID, hops []protocol.Hop, signed func(*protocol.Signature)) {
 	last := len(hops) - 1
 	ledger := d.ledgers.Dormant(hops[last].Ledger).Ledger
-	d.recalls[payment] = recall{ledger.Wallet, ledger.ID, e.Slot, e.Terms.Escrows(e.Slot, hops)[last], signed, false}
+	r := recall{ledger.Wallet, ledger.ID, e.Slot, e.Terms.Escrows(e.Slot, hops)[last], signed, false}
+	d.recalls[payment] = r
 	d.out.Send(ledger.Wallet, &protocol.WantSpare{Payment: payment})
+	question := &protocol.Probe{Escrow: r.last, Payment: payment, Deadline: e.Terms.Deadline}
+	d.ledgers.Of(ledger.ID).DoFor(d.now, ledgerclient.Party{Account: e.Payer}, question, func(reply *protocol.Reply) {
+		r, asked := d.recalls[payment]
+		if seen, ok := reply.Body.(*protocol.Sighting); ok && asked && seen.Signature != nil {
+			delete(d.recalls, payment)
+			r.signed(seen.Signature)
+		}
+	})
 }
 
 // Recalled takes any signature that a receiver's wallet sends. It checks one at most for each that was asked for.

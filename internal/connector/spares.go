@@ -1,0 +1,86 @@
+package connector
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+// A receiver's wallet that hears nothing from a payment's origin sends its signature to the connectors that may be on the route.
+// A receiver can sign and yet decline, so we claim with one only at the last, and only if we cannot learn how our outgoing hop has ended.
+
+const (
+	// maxSpares is how many of one wallet's may wait to be matched with our forwards, which is done once in matchEvery.
+	maxSpares  = 1 << 14
+	matchEvery = 250 * time.Millisecond
+)
+
+type spares struct {
+	unmatched map[string]map[protocol.PaymentID]protocol.Signature // By wallet.
+	matched   protocol.Instant
+	due       node.Timers[spare]
+}
+
+type spare struct {
+	f         *forward
+	signature protocol.Signature
+}
+
+func (s *spares) take(wallet string, m *protocol.Signed) {
+	if s.unmatched == nil {
+		s.unmatched = map[string]map[protocol.PaymentID]protocol.Signature{}
+	}
+	if s.unmatched[wallet] == nil {
+		s.unmatched[wallet] = map[protocol.PaymentID]protocol.Signature{}
+	}
+	for _, p := range m.Payments[:min(len(m.Payments), maxSpares-len(s.unmatched[wallet]))] {
+		s.unmatched[wallet][p.Payment] = p.Signature
+	}
+}
+
+// useSpares ends a round.
+func (c *Connector) useSpares() {
+	s := &c.spares
+	if len(s.unmatched) > 0 && c.now.Sub(s.matched).Abs() >= matchEvery {
+		c.matchSpares()
+	} else if len(s.unmatched) > 0 {
+		c.out.WakeAt(s.matched.Add(matchEvery))
+	}
+	checks := 0
+	for spare := range s.due.Due(c.now) {
+		f := spare.f
+		inDoubt := f.stage != ended || f.to.restoredSince(f.in.PreparedAt)
+		if !inDoubt || !f.from.claims.Holds(f.in.ID) {
+			continue
+		}
+		if f.in.Terms.Accepted(&protocol.Proof{Signature: spare.signature}) {
+			f.from.claims.Hear(&f.to.venue, protocol.Claim{Escrow: f.in.ID, Signature: spare.signature, Payment: &f.payment}, f.in.Expiry)
+		}
+		if checks++; checks == checksPerRound {
+			break
+		}
+	}
+	c.out.WakeAt(s.due.Next())
+}
+
+// matchSpares gives a forward one at most, from its receiver's wallet. It is used when half of the forward's gap is left.
+func (c *Connector) matchSpares() {
+	var found []spare
+	for _, f := range c.forwards {
+		if f.in.Terms.Mode != protocol.Universal || f.hasSpare {
+			continue
+		}
+		if destination := c.config.Network.Ledger(f.leg.Destination); destination != nil {
+			if signature, ok := c.spares.unmatched[destination.Wallet][f.payment]; ok {
+				f.hasSpare, found = true, append(found, spare{f, signature})
+			}
+		}
+	}
+	slices.SortFunc(found, func(a, b spare) int { return a.f.key.Compare(b.f.key) })
+	for _, s := range found {
+		c.spares.due.Add(s.f.in.Expiry.Add(-s.f.in.Expiry.Sub(s.f.leg.Out.Expiry)/2), s)
+	}
+	c.spares.unmatched, c.spares.matched = nil, c.now
+}
