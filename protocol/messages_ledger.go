@@ -398,7 +398,7 @@ type Sighting struct {
 	Filled Instant
 	// InDoubt says that a restore may have lost what became of the hop, so the rest shows nothing either way.
 	InDoubt bool
-	// Signature is that of a universal last hop which has executed. Only the payment's origin is shown it.
+	// Signature is that of a universal last hop which has executed, unless it was put back after its expiry. Only the payment's origin is shown it.
 	Signature *Signature
 }
 

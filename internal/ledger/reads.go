@@ -235,7 +235,7 @@ func sight(b *book.Book, asker string, m *protocol.Probe, e *protocol.Escrow, no
 	}
 	if e.State != protocol.Executed {
 		s.Route = e.Route.Digest()
-	} else if e.Terms.Mode == protocol.Universal && len(e.Route.Letters) == 1 && e.Route.Origin == asker && e.Acceptance != nil {
+	} else if e.Terms.Mode == protocol.Universal && len(e.Route.Letters) == 1 && e.Route.Origin == asker && e.Acceptance != nil && e.SettledAt < e.Expiry {
 		s.Signature = new(e.Acceptance.Signature)
 	}
 	return s

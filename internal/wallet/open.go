@@ -17,6 +17,7 @@ func Open(c *config.Node, now protocol.Instant, disk vfs.FS, rows *state.Copy) (
 	}
 	w.rows.Warm = rows
 	w.replays.Signatures.Open(c, disk)
+	w.replays.Refunds.Open(c, disk)
 	w.receiver.RecallSignatures(disk)
 	folder := c.Resolve(c.Data)
 	penalties, listings := disk.PathJoin(folder, "penalties.json"), disk.PathJoin(folder, "listings")

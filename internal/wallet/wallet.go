@@ -91,7 +91,10 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.equip(c)
 	w.sender.Originals, w.sender.Claim, w.sender.PaidOut = w.receiver.Received, w.claimFor, w.replays.PaidOut
 	w.sender.WhenSynced = w.replays.Signatures.WhenSynced
-	w.sender.PaidMeanwhile = func(e *protocol.Escrow) { w.replays.Signatures.Note(w.home.Client, e, e.Terms.ID()) }
+	w.sender.EndedMeanwhile = func(e *protocol.Escrow) {
+		w.replays.Signatures.Note(w.home.Client, e, e.Terms.ID())
+		w.replays.NoteEnd(e)
+	}
 	w.setTime(now)
 	return w, nil
 }
@@ -201,6 +204,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.receiver.Serving(w.TakesAnswers())
 	w.keepMarks()
 	w.replays.Signatures.Ready(now, &w.out)
+	w.replays.Refunds.Ready(now, &w.out)
 	w.rows.Ready()
 	w.watchWhenDue(now)
 	w.sender.Serving(w.Serving())
@@ -287,5 +291,5 @@ func (w *Wallet) TakesAnswers() bool {
 func (w *Wallet) Quiesce() bool {
 	w.stopping = true
 	w.receiver.Serving(false)
-	return w.sender.Idle() && w.home.Pending() == 0 && w.receiver.Idle() && !w.replays.Signatures.Behind()
+	return w.sender.Idle() && w.home.Pending() == 0 && w.receiver.Idle() && !w.replays.Signatures.Behind() && !w.replays.Refunds.Behind()
 }

@@ -35,7 +35,8 @@ bool listed[N], listedOut[N];        /* A connector has a break on its incoming 
 bool dismissed[N];                   /* The operator has refunded it as in doubt, and no ledger has been restored since. */
 bool doubted;                        /* The last ledger lists its hop as in doubt, or has done so. */
 bool exposed;                        /* The hop before the last has been on a ledger that was restored. */
-bool overtaken;                      /* The origin has claimed though a later hop had expired. */
+bool overtaken;                      /* The first hop has been claimed, before any restore, though the hop before the last had been refunded. */
+bool spare;                          /* The receiver's wallet has sent its signature to the connectors. */
 bool begun, accepted, aborted, confirmed;
 byte restores;
 
@@ -108,11 +109,11 @@ byte restores;
 #else
 #define mayEnd(l, c) (l == 0 && st[0] == NONE && st[c] == BACK && !inDoubt(c))
 #endif
-/* Bug 7160 is open, and OVERTAKEN shows it. */
-#ifdef OVERTAKEN
-#define staysPaid confirmed
+/* An origin that has seen its first hop execute pays that again instead. Only then does it need its own record, which FORGETFUL takes away. */
+#ifdef FORGETFUL
+#define remembers false
 #else
-#define staysPaid (confirmed && !overtaken)
+#define remembers (confirmed && overtaken)
 #endif
 #define idle(l, c) !(mustDoubt(l, c) || mustTakeBack(l, c) || mustPay(l, c) || mustTell(l, c) || mustThaw(l, c) || mustCharge(l, c) || mustHold(l, c) || mustClaim(l, c))
 #ifdef LOOK_ONCE
@@ -140,6 +141,8 @@ inline pay(i) {
 #define mayHide(i) (restored[i] && (!anew[i] || !atomicMode))
 #endif
 inline close(i) { st[i] = BACK; frozen[i] = false; lapsed[i] = mayHide(i) }
+
+inline overtake() { overtaken = overtaken || restores == 0 && st[N-2] == BACK && live(0) }
 
 /* An unpaid connector sends its proof to the origin, which claims the hops that are held. */
 inline claimHeld() {
@@ -221,6 +224,7 @@ end:
   :: d_step { live(c-1) && st[c] == NONE && !shut[c] -> close(c) }
   :: d_step { atomicMode && live(c-1) && !consented[c] -> consented[c] = true }
   :: d_step { !atomicMode && st[c] == PAID && live(c-1) -> pay(c-1) }
+  :: d_step { spare && live(c-1) && (st[c] != BACK || !mayHandBack(c)) -> pay(c-1) }
   :: d_step { !atomicMode && st[c] == BACK && st[c-1] == HELD && (mayHandBack(c) || cleared[c] == N - 2 && live(c-1)) -> close(c-1); cleared[c] = 0 }
   :: d_step { !atomicMode && (cleared[c] > 0 || st[c] == BACK && live(c-1) && !mayHandBack(c)) && cleared[c] < N - 2 && clears(c, nextProbe(c)) -> cleared[c]++ }
   od
@@ -235,7 +239,7 @@ end:
   :: d_step { auditing[at(l, c)] && mustCharge(l, c) -> pay(0); recall(0) }
   :: d_step { auditing[at(l, c)] && mustHold(l, c) -> hold(0); recall(0) }
   :: d_step { auditing[at(l, c)] && c != CHEAT && mustClaim(l, c) -> if :: l == c -> listedOut[c] = true :: else -> listed[c] = true; claimHeld(); recallAll(l) fi }
-  :: d_step { auditing[at(l, c)] && mayEnd(l, c) && staysPaid -> assert(false) } /* A paid order never turns into a refunded one. */
+  :: d_step { auditing[at(l, c)] && mayEnd(l, c) && confirmed -> assert(remembers); pay(0); recall(0) } /* A paid order never turns into a refunded one. */
   :: d_step { auditing[at(l, c)] && mustDoubt(l, c) -> doubted = true }
   :: d_step { auditing[at(l, c)] && mustTakeBack(l, c) -> listed[c] = false }
   :: d_step { unreported[at(l, c)] && (idle(l, c) || c == CHEAT) -> unreported[at(l, c)] = false }
@@ -280,7 +284,8 @@ proctype World() {
   :: atomic { atomicMode && begun && restores == 0 -> select (i : 1 .. N - 1); if :: st[i] == NONE -> hold(i) :: else fi; i = 0 } /* A Lock. */
   :: d_step { atomicMode && live(N-1) && everyConsent && !aborted && !accepted -> accepted = true }
   :: d_step { !atomicMode && live(N-1) -> accepted = true; pay(N-1) }
-  :: d_step { !atomicMode && accepted && maySendSignature -> overtaken = overtaken || expired[N-2] && live(0); claimHeld() }
+  :: d_step { !atomicMode && accepted && maySendSignature -> overtake(); claimHeld() }
+  :: d_step { !atomicMode && accepted && maySendSignature -> spare = true }
 #ifdef SIGNED_UNPROVEN
   :: d_step { !atomicMode && restores == 0 && live(N-1) -> accepted = true; claimHeld() }
 #endif

@@ -38,3 +38,29 @@ func TestAnOriginClaimsThoughTheReceiversWalletDiedBeforeTheNewsOfItsClaim(t *te
 		t.Errorf("the receiver was paid at a connector's expense:\n%s", s.tell(o))
 	}
 }
+
+func TestAPaymentWhoseOriginIsDownThroughTheOutageIsBorneByItsSender(t *testing.T) {
+	longOutage.play(t, func(d *disaster) {
+		d.keepTheOriginDown()
+		d.awaitBooks()
+		d.unaudited = true
+		if d.available("D", "1") != customerBalance+100 {
+			t.Fatal("set-up: the receiver is not paid")
+		}
+		if sender, c3 := d.available("A", "1"), d.available("C", "c3"); sender == customerBalance || c3 != 100_102 {
+			t.Errorf("the receiver is paid, the sender has paid %d, and c3 has got %d of its 102", customerBalance-sender, c3-100_000)
+		}
+	})
+}
+
+// The connector is cut off from the ledger on which it has paid, and the origin is down, until long after every expiry.
+func TestAConnectorThatIsCutOffClaimsWithTheReceiversSignature(t *testing.T) {
+	s := newStory(t, lines(t, "ledger A\nledger B\nconnector c on=(A,B)"))
+	defer s.close()
+	s.playAll("spares\npay k from=A:0 to=B:1 mode=universal deadline=2s after=1s\nwait 800ms\ncut B c")
+	s.named["A/wallet"].pause()
+	s.playAll("wait 30s")
+	if first := s.byKey["k"].slots[0]; first.State != protocol.Executed || first.onward[0].State != protocol.Executed {
+		t.Errorf("it has not executed on both hops:\n%s", s.tell(s.byKey["k"]))
+	}
+}

@@ -7,31 +7,17 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
 
+// No signature reaches the connector or the origin, from any side.
 func TestAConnectorThatIsStarvedBeyondItsGapLosesNothing(t *testing.T) {
 	bugs.Open(t, 2406, bugs.Always)
 	if lost := starve(t, "15s", true); lost > 0 {
 		t.Errorf("c has lost %d", lost)
 	}
-}
-
-func TestAPaymentWhoseOriginIsDownThroughTheOutageIsBorneByItsSender(t *testing.T) {
-	longOutage.play(t, func(d *disaster) {
-		d.keepTheOriginDown()
-		d.awaitBooks()
-		d.unaudited = true
-		if d.available("D", "1") != customerBalance+100 {
-			t.Fatal("set-up: the receiver is not paid")
-		}
-		if sender, c3 := d.available("A", "1"), d.available("C", "c3"); sender == customerBalance || c3 != 100_102 {
-			t.Errorf("the receiver is paid, the sender has paid %d, and c3 has got %d of its 102", customerBalance-sender, c3-100_000)
-		}
-	})
 }
 
 func TestAPaymentThatAConnectorHidesReachesItsReceiverOnce(t *testing.T) {
@@ -56,8 +42,10 @@ func TestAKeyPaysOnceThoughItsLedgerGoesBackWhileEveryWitnessIsDown(t *testing.T
 	}
 }
 
+// The signature reaches no other firm in the three seconds for which the receiver's news waits, and every copy is then destroyed.
 func TestAReceiverThatWasToldPaidKeepsThePaymentThoughBothWalletsLoseTheirDisks(t *testing.T) {
-	flight{ledgers: "AB", lost: "B", answer: 100 * ms, down: 200 * ms, outage: time.Minute}.play(t, func(d *disaster) {
+	bugs.Open(t, 2991, bugs.Always)
+	flight{ledgers: "AB", lost: "B", answer: 100 * ms, down: toldAlone, outage: time.Minute}.play(t, func(d *disaster) {
 		d.loseEverySignature("AB")
 		d.unaudited = true
 		if told, got := d.received[d.orders[0]], d.available("B", "1")-customerBalance; slices.Contains(told, client.Paid) && got != 100 {
@@ -116,45 +104,6 @@ func TestAKeyPaysOnceThoughTheOperatorWaivesUnknownKeys(t *testing.T) {
 		d.runUntil(d.now.Add(time.Minute))
 		if got := d.available("B", "1") - customerBalance; got != 100 {
 			t.Errorf("an order of 100 has paid its receiver %d", got)
-		}
-	})
-}
-
-// The operator goes on without c0, and dismisses the doubt. c0 then returns with the proof.
-func TestAnOrderThatWasDismissedAndToldRefundedIsNotThenPaid(t *testing.T) {
-	bugs.Open(t, 6060, bugs.Always)
-	attack(t, func(d *disaster) {
-		o, c0 := d.send(time.Second, client.Universal, workload.Accept, 20*time.Second), d.named["c0"]
-		o.Receiver, d.listener = "B:1", hideSightedSignatures
-		d.lose("A", 1500*ms, 4*time.Second, time.Second)
-		d.at(4*time.Second, func() { c0.kill(kept) })
-		d.at(4500*ms, func() { startEmpty(d.named["A/wallet"]); startEmpty(d.named["B/wallet"]) })
-		d.runUntil(d.now.Add(10 * time.Second))
-		breaks := func() *protocol.Breaks { return d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks) }
-		for _, name := range []string{"c0", restore.UnknownKeys} {
-			d.do("A", &protocol.Waive{Era: breaks().Era, Connector: name})
-		}
-		d.runUntil(d.now.Add(time.Second))
-		for _, x := range d.doubts("A") {
-			d.do("A", &protocol.Settle{Break: x.ID(), Dismiss: true})
-		}
-		var told []client.State
-		repeat := func() {
-			o.answer = nil
-			d.order(o)
-			if d.runUntil(d.now.Add(5 * time.Second)); o.answer != nil && o.answer.State.Final() {
-				told = append(told, o.answer.State)
-			}
-		}
-		repeat()
-		c0.start()
-		d.runUntil(d.now.Add(5 * time.Second))
-		for _, x := range breaks().Breaks {
-			d.fundFor("A", x)
-			d.do("A", &protocol.Settle{Break: x.ID()})
-		}
-		if repeat(); len(slices.Compact(told)) != 1 {
-			t.Errorf("the sender is told %v", told)
 		}
 	})
 }

@@ -66,11 +66,14 @@ func TestAClaimOfAnEscrowInDoubtDoesNotKeepItsConnectorOutOfUniversalMode(t *tes
 	})
 }
 
-// loseEverySignature keeps the news of a payment over some ledgers from all but its receiver, and has every wallet and connector forget it.
+// toldAlone is when a flight's receiver has been told that it is paid, though its origin has never said that the signature is kept.
+const toldAlone = 3200 * ms
+
+// loseEverySignature keeps the news of a payment over some ledgers from all but its receiver until then, and has every wallet and connector forget it.
 func (d *disaster) loseEverySignature(ledgers string) {
 	d.spec.signedLost = true
 	d.at(time.Second+90*ms, d.named[fmt.Sprint("c", len(ledgers)-1)].pause)
-	d.forgetAll(time.Second + 201*ms)
+	d.forgetAll(time.Second + toldAlone + ms)
 	d.runUntil(d.end)
 	d.awaitBooks()
 }
@@ -81,7 +84,7 @@ func TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce(t *testin
 	for _, loss := range [][2]string{{"AB", "B"}, {"ABC", "BC"}, {"ABCD", "CD"}, {"ABC", "AC"}} {
 		for _, outage := range []time.Duration{flightDeadline + time.Second, time.Minute} {
 			last := loss[0][len(loss[0])-1:]
-			_, counts := flight{ledgers: loss[0], lost: loss[1], answer: 100 * ms, down: 200 * ms, outage: outage}.play(t, func(d *disaster) {
+			_, counts := flight{ledgers: loss[0], lost: loss[1], answer: 100 * ms, down: toldAlone, outage: outage}.play(t, func(d *disaster) {
 				d.loseEverySignature(loss[0])
 				listed := d.doubts(last)
 				if !slices.Contains(d.received[d.orders[0]], client.Paid) || d.available(last, "1") != customerBalance {
@@ -249,13 +252,13 @@ func TestAnOrderThatIsDismissedWhileItsKeyIsInDoubtEndsOnceItsConnectorReports(t
 func TestNoFurtherAttemptFollowsOneThatIsListedInDoubt(t *testing.T) {
 	slow.Medium(t)
 	for _, outage := range []time.Duration{time.Second, 10 * time.Second, 30 * time.Second} {
-		for _, left := range []time.Duration{8 * time.Second, 20 * time.Second} {
+		for _, left := range []time.Duration{11 * time.Second, 23 * time.Second} {
 			attack(t, func(d *disaster) {
 				o := d.send(time.Second, client.Universal, workload.Accept, left)
 				o.Receiver, o.wait, d.spec.signedLost = "B:1", 2*time.Second, true
 				d.at(2900*ms, d.named["c0"].pause)
-				d.lose("B", 0, 3500*ms, outage)
-				d.forgetAll(3501 * ms)
+				d.lose("B", 0, 6500*ms, outage)
+				d.forgetAll(6501 * ms)
 				d.runUntil(d.now.Add(3 * time.Minute))
 				d.endDoubts(d.awaitBooks())
 				if got := d.available("B", "1") - customerBalance; got != 100 {

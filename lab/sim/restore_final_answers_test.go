@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,59 +10,85 @@ import (
 	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
 
 // The backup holds its first hop, and the connector that has the proof is slow to return.
 func TestAPaidOrderIsNotToldAsPendingAfterARestore(t *testing.T) {
-	bugs.Open(t, 5490, bugs.Always)
 	attack(t, func(d *disaster) {
 		o := d.send(time.Second, client.Universal, workload.Accept, time.Minute)
-		o.Receiver = "B:1"
+		o.Receiver, d.listener = "B:1", hideSightedSignatures
 		d.lose("A", 1500*ms, 4*time.Second, time.Second)
 		d.forgetAll(4100 * ms)
 		d.away("c0", 4200*ms, 20*time.Second)
 		if d.runUntil(d.now.Add(10 * time.Second)); len(d.confirmed[o]) != 1 {
 			t.Fatalf("set-up: the sender was told %+v", d.confirmed[o])
 		}
-		var told client.State
-		d.walletFor("A:1").call(func(_ *process, core *wallet.Wallet) {
-			core.Payment("A:1", o.Key, false, func(p client.Payment, _ *client.Error) { told = p.State })
+		told := d.stateOf(o)
+		d.walletFor(o.Sender).call(func(_ *process, core *wallet.Wallet) {
+			core.Pay(o.Order, func(p client.Payment, _ *client.Error) { told = cmp.Or(told, p.State) })
 		})
 		if d.runUntil(d.now.Add(time.Second)); told == client.Pending {
 			t.Error("an order that was paid is told as pending")
 		}
+		if d.runUntil(d.now.Add(20 * time.Second)); d.stateOf(o) != client.Paid {
+			t.Error("it is not told as paid once the proof is back")
+		}
 	})
 }
 
-// A is down until its hop has expired, while the receiver is paid. It is then restored from before the payment.
+// A is down until its hop has expired, while the receiver is paid. It is then restored from before the payment, or from while that was held.
 func TestARefundedOrderIsNotChargedAfterARestore(t *testing.T) {
-	bugs.Open(t, 5491, bugs.Always)
-	attack(t, func(d *disaster) {
-		o := d.send(time.Second, client.Universal, workload.Accept, 3*time.Second)
-		o.Receiver = "B:1"
-		d.away("A/0", 1500*ms, 40*time.Second)
-		d.lose("A", 0, 50*time.Second, time.Second)
-		if d.runUntil(d.now.Add(49 * time.Second)); o.answer == nil || o.answer.State != client.Refunded {
-			t.Fatalf("set-up: the sender was told %+v", o.answer)
-		}
-		d.runUntil(d.now.Add(time.Minute))
-		if charged := customerBalance - d.available("A", "1"); charged != 0 {
-			t.Errorf("the sender was told that it was refunded, and has been charged %d", charged)
-		}
+	for _, backUp := range []time.Duration{0, 1200 * ms} {
+		attack(t, func(d *disaster) {
+			d.keepsFiles = true
+			o := d.send(time.Second, client.Universal, workload.Accept, 3*time.Second)
+			o.Receiver = "B:1"
+			d.away("A/0", 1500*ms, 40*time.Second)
+			d.lose("A", backUp, 50*time.Second, time.Second)
+			d.at(50*time.Second, d.cutPower("A/wallet"))
+			if d.runUntil(d.now.Add(49 * time.Second)); o.answer == nil || o.answer.State != client.Refunded {
+				t.Fatalf("set-up: the sender was told %+v", o.answer)
+			}
+			d.runUntil(d.now.Add(time.Minute))
+			for _, x := range d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Breaks {
+				d.fundFor("A", x)
+				d.do("A", &protocol.Settle{Break: x.ID(), Dismiss: x.Kind == protocol.InDoubt})
+			}
+			d.runUntil(d.now.Add(10 * time.Second))
+			if charged, told := customerBalance-d.available("A", "1"), d.stateOf(o); charged != 0 || told != client.Refunded {
+				t.Errorf("with a backup at %v, a sender that was told refunded lacks %d, and is told %q", backUp, charged, told)
+			}
+		})
+	}
+}
+
+// cutPower returns what restarts a node with only what its disk has synced.
+func (d *disaster) cutPower(name string) func() {
+	return func() {
+		d.named[name].kill(synced)
+		d.named[name].start()
+	}
+}
+
+// stateOf reads an order by its key. It is empty if the read is refused.
+func (d *disaster) stateOf(o *order) (told client.State) {
+	d.walletFor(o.Sender).call(func(_ *process, core *wallet.Wallet) {
+		core.Payment(o.Sender, o.Key, false, func(p client.Payment, _ *client.Error) { told = p.State })
 	})
+	d.runUntil(d.now.Add(time.Second))
+	return told
 }
 
 // c1 never claims the middle hop, which expires. The origin then claims the first, since the receiver was paid, and A is restored from before it all.
 func TestAPaidOrderWhoseMiddleHopExpiredIsNotRefundedAfterARestore(t *testing.T) {
-	bugs.Open(t, 7160, bugs.Always)
 	attack(t, func(d *disaster) {
 		d.keepsFiles = true
 		s := d.named["A/wallet"]
 		o, began := d.send(time.Second, client.Universal, workload.Accept, 3*time.Second), d.now
 		d.lose("A", 0, 80*time.Second, time.Second)
+		d.at(80*time.Second, d.cutPower("A/wallet"))
 		d.at(1500*ms, func() { d.named["c1"].kill(kept); s.kill(kept) })
 		d.away("c0", 1500*ms, 40*time.Second) // Or it would hand the first hop back.
 		var middle protocol.Instant
@@ -83,12 +111,47 @@ func TestAPaidOrderWhoseMiddleHopExpiredIsNotRefundedAfterARestore(t *testing.T)
 			d.do("A", &protocol.Waive{Era: d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Era, Connector: waived})
 		}
 		d.runUntil(d.now.Add(10 * time.Second))
-		var told client.State
-		d.walletFor("A:1").call(func(_ *process, core *wallet.Wallet) {
-			core.Payment("A:1", o.Key, false, func(p client.Payment, _ *client.Error) { told = p.State })
-		})
-		if d.runUntil(d.now.Add(time.Second)); told == client.Refunded {
-			t.Error("an order that was paid is told as refunded")
+		if told := d.stateOf(o); told != client.Paid {
+			t.Errorf("an order that was paid is told as %q", told)
+		}
+	})
+}
+
+// The operator goes on without c0, and dismisses the doubt. c0 then returns with the proof.
+func TestAnOrderThatWasDismissedAndToldRefundedIsNotThenPaid(t *testing.T) {
+	attack(t, func(d *disaster) {
+		o, c0 := d.send(time.Second, client.Universal, workload.Accept, 20*time.Second), d.named["c0"]
+		o.Receiver, d.listener = "B:1", hideSightedSignatures
+		d.lose("A", 1500*ms, 4*time.Second, time.Second)
+		d.at(4*time.Second, func() { c0.kill(kept) })
+		d.at(4500*ms, func() { startEmpty(d.named["A/wallet"]); startEmpty(d.named["B/wallet"]) })
+		d.runUntil(d.now.Add(10 * time.Second))
+		breaks := func() *protocol.Breaks { return d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks) }
+		for _, name := range []string{"c0", restore.UnknownKeys} {
+			d.do("A", &protocol.Waive{Era: breaks().Era, Connector: name})
+		}
+		d.runUntil(d.now.Add(time.Second))
+		for _, x := range d.doubts("A") {
+			d.do("A", &protocol.Settle{Break: x.ID(), Dismiss: true})
+		}
+		var told []client.State
+		repeat := func() {
+			o.answer = nil
+			d.order(o)
+			if d.runUntil(d.now.Add(5 * time.Second)); o.answer != nil && o.answer.State.Final() {
+				told = append(told, o.answer.State)
+			}
+		}
+		repeat()
+		startEmpty(d.named["A/wallet"])
+		c0.start()
+		d.runUntil(d.now.Add(5 * time.Second))
+		for _, x := range breaks().Breaks {
+			d.fundFor("A", x)
+			d.do("A", &protocol.Settle{Break: x.ID()})
+		}
+		if repeat(); !slices.Equal(told, []client.State{client.Refunded, client.Refunded}) || d.available("A", "c0") != 100_102 {
+			t.Errorf("the sender is told %v, and c0 has %d", told, d.available("A", "c0"))
 		}
 	})
 }

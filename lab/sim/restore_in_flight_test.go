@@ -10,6 +10,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -215,17 +216,21 @@ func wantToldPaymentsKept(t *testing.T, atTheLoss func(*disaster)) {
 						m.start()
 					}
 				})
-				d.at(2*time.Second, func() { told = slices.Contains(d.received[d.orders[0]], client.Paid) })
+				d.listener = func(_ *machine, e node.Envelope) {
+					m, spare := e.Message.(*protocol.Signed)
+					told = told || spare && m.Payments[0].Signature != protocol.Signature{}
+				}
+				d.at(2*time.Second, func() { told = told || slices.Contains(d.received[d.orders[0]], client.Paid) })
 			})
 			if told {
 				toldFirst++
 			}
 			if told && counts["orders, paid"] != 1 {
-				t.Errorf("%s loses %s at %v: the receiver was told that it was paid, and the run had %v", loss[0], loss[1], down, counts)
+				t.Errorf("%s loses %s at %v: the receiver or its wallet knew that it was paid, and the run had %v", loss[0], loss[1], down, counts)
 			}
 		}
 		if toldFirst == 0 {
-			t.Errorf("%s: the receiver was never told before the loss", loss[0])
+			t.Errorf("%s: neither was ever told before the loss", loss[0])
 		}
 	}
 }

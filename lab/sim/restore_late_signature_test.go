@@ -65,6 +65,12 @@ func TestALateSignatureChargesNobodyButOnTheOperatorsWord(t *testing.T) {
 				p.roundBy(d.now)
 				d.runUntil(d.now.Add(3 * time.Second))
 				listed := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks)
+				if c.unforwarded { // It has ended as stalled, which the wallet remembers. So not even the operator is asked.
+					if charged := customerBalance - d.available("A", "1"); charged != 0 || len(listed.Breaks) != 0 {
+						t.Errorf("the sender lacks %d, and the operator is told %+v", charged, listed)
+					}
+					return
+				}
 				if charged := customerBalance - d.available("A", "1"); listed.Open || d.available("A", "c0") != 100_000 || len(listed.Breaks) != 1 || listed.Breaks[0].Cause != protocol.Expired {
 					t.Fatalf("the sender lacks %d, c0 has %d, and the operator is told %+v", charged, d.available("A", "c0"), listed)
 				}

@@ -89,6 +89,13 @@ func (j *Jotter) Read(wanted func(record []byte) bool, done func(records [][]byt
 	}
 }
 
+// ReadNow is Read for a node that has yet to take its first step.
+func (j *Jotter) ReadNow(wanted func(record []byte) bool) [][]byte {
+	found, err := j.read([]reading{{wanted: wanted}})
+	j.report(err)
+	return found[0]
+}
+
 // WhenSynced calls done once the records so far are synced, or the disk has failed.
 func (j *Jotter) WhenSynced(done func()) {
 	if j.unsynced || len(j.waiting) > 0 || j.Busy() {

@@ -134,7 +134,7 @@ func (s *Sender) onlyRepeat(wt waiter, ifNew func(done func(*client.Error))) {
 			if view.State.Final() {
 				s.home.Announce(e, view) // As for any repeat.
 			}
-			done(view, nil)
+			done(s.ifKnown(view))
 		} else {
 			done(client.Payment{}, failure{Refusal: protocol.KeyReused}.explain())
 		}

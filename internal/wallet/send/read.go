@@ -26,13 +26,21 @@ func (s *Sender) PaymentFor(gone customer.Gone, sender, key string, final bool, 
 			s.sent(e, n) // The sweep has yet to reach it.
 		}
 		if view := s.Slots.Payment(e, n); view.State.Final() || !final {
-			done(view, nil)
+			done(s.ifKnown(view))
 		} else if p := s.payments[under]; p != nil {
 			s.wait(p, waiter{final: true, gone: gone, done: done})
 		} else {
 			s.PaymentFor(gone, sender, key, final, done) // It ended, or began, while we were asking.
 		}
 	})
+}
+
+// ifKnown refuses to call an attempt pending if its sender may have been told how it ended, in a time that a restore has lost.
+func (s *Sender) ifKnown(view client.Payment) (client.Payment, *client.Error) {
+	if s.Restores.Forgotten(&view) {
+		return client.Payment{}, customer.Refuse(protocol.Unavailable, customer.KeyInDoubt)
+	}
+	return view, nil
 }
 
 // A trace is a customer's question about a payment's hops, and the answers so far.

@@ -42,8 +42,8 @@ type Sender struct {
 	PaidOut func(receiver string, first *protocol.Prepare, hops []protocol.Hop, signature protocol.Signature)
 	// WhenSynced, which must be set, calls done once our disk has the signatures of the first hops that Changed has been given.
 	WhenSynced func(done func())
-	// PaidMeanwhile, if set, is given each executed escrow that a sweep reads. The stream may never have shown it.
-	PaidMeanwhile func(*protocol.Escrow)
+	// EndedMeanwhile, if set, is given each executed or voided slot that a sweep reads. The stream may never have shown it.
+	EndedMeanwhile func(*protocol.Escrow)
 	// Quotes prices the orders that it would take.
 	Quotes *quote.Desk
 	// Slots reads its payments from the ledger, Sweep finds those that an earlier process left, and Restores says what may have been lost.

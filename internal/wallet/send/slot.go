@@ -331,7 +331,7 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 	} else {
 		p.saved = s.Slots.Conclude(&p.saved.Payment, e, n)
 	}
-	if !anothers {
+	if !anothers && !s.Restores.Forgotten(&p.saved.Payment) {
 		s.home.Tell(e, p.saved)
 	}
 	s.answerWaiters(p)
@@ -392,8 +392,8 @@ func (s *Sender) noteFor(p *payment) []byte {
 
 // swept takes an escrow that a sweep has found.
 func (s *Sender) swept(e *protocol.Escrow) {
-	if e.State == protocol.Executed && s.PaidMeanwhile != nil {
-		s.PaidMeanwhile(e)
+	if (e.State == protocol.Executed || e.State == protocol.Voided) && s.EndedMeanwhile != nil {
+		s.EndedMeanwhile(e)
 	} else if e.State == protocol.Refunded && s.payments[slots.KeyOf(&e.Slot)] == nil {
 		s.inSlot(&protocol.Reply{Body: e}) // Which looks for a slot filled since we started.
 	}

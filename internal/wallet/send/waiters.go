@@ -66,6 +66,8 @@ func (s *Sender) answer(p *payment, wt waiter) bool {
 		return false
 	case wt.order != nil && *wt.order != p.Order:
 		wt.tell(client.Payment{}, failure{Refusal: protocol.KeyReused}.explain())
+	case wt.first && !wt.batched() && s.Restores.Forgotten(&p.saved.Payment):
+		wt.tell(s.ifKnown(p.saved.Payment))
 	case p.saved.Payment.State.Final(), wt.first, wt.batched():
 		wt.taken(p.saved)
 	default:
@@ -98,7 +100,7 @@ func (s *Sender) readFor(p *payment) {
 		}
 		p.waiters = slices.DeleteFunc(p.waiters, func(wt waiter) bool {
 			if wt.read {
-				wt.tell(view, nil)
+				wt.tell(s.ifKnown(view))
 			}
 			return wt.read
 		})

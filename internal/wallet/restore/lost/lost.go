@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/client/ledgerclient"
 	"example.com/relay/internal/wallet/customer"
@@ -168,6 +169,24 @@ func (j *Judge) RouteOf(first *protocol.Escrow) []protocol.Hop {
 		return n.Hops
 	}
 	return nil
+}
+
+// RefundedInDoubt implements replay.Origin. Any other failure rests on the word of the receiver's wallet or ledger, or on a hop that was handed back.
+func (j *Judge) RefundedInDoubt(e *protocol.Escrow) (_ protocol.PaymentID, ok bool) {
+	if e.State != protocol.Voided || e.Attempt == 0 {
+		return
+	}
+	n := slots.Note(e)
+	if n == nil || n.Mode != protocol.Universal {
+		return
+	}
+	return n.Last, slices.Contains([]protocol.Refusal{protocol.Stalled, customer.LostInRestore, customer.ReasonUnknown, customer.PossibleRepeat}, n.Failure.Refusal)
+}
+
+// Forgotten reports whether a restore of our ledger may have lost the end of an attempt.
+func (j *Judge) Forgotten(attempt *client.Payment) bool {
+	era, is := restored(j.Home.Client)
+	return is && attempt.State == client.Pending && attempt.Prepared != 0 && protocol.Instant(attempt.Prepared) <= era.Began
 }
 
 // Delivery is for delivery.Orders.

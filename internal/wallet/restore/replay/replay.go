@@ -20,12 +20,15 @@ type Origin interface {
 	Rebuild(terms *protocol.Terms, stub []byte) (*protocol.Reinstate, []protocol.Hop)
 	// RouteOf returns the route in a first escrow's note, or nil.
 	RouteOf(first *protocol.Escrow) []protocol.Hop
+	// RefundedInDoubt returns the last attempt of the order that a slot has ended as refunded, if that was universal and may have paid its receiver.
+	RefundedInDoubt(*protocol.Escrow) (protocol.PaymentID, bool)
 }
 
 // A Desk takes connectors' replays.
 type Desk struct {
 	Bank       Bank // It may be nil.
 	Signatures Signatures
+	Refunds    Refunds
 	// Refunded takes the stub of a refunded hop, and calls done when its order can no longer be paid.
 	Refunded func(party ledgerclient.Party, terms *protocol.Terms, stub []byte, done func())
 
@@ -39,7 +42,8 @@ type Desk struct {
 
 	recalls   map[protocol.PaymentID]recall
 	witnessed flow.Recent[protocol.PaymentID, protocol.Signature]
-	searching int // Questions about signatures that our ledger, disk or bank has yet to answer.
+	unsure    map[protocol.PaymentID]bool // Those with a refunded hop, whose signatures are being sought.
+	searching int                         // Questions about signatures that our ledger, disk or bank has yet to answer.
 	doubts    doubts
 }
 
@@ -47,6 +51,7 @@ type Desk struct {
 func New(home string, ledgers *ledgerclient.Set, out *node.Outbox, origin Origin) *Desk {
 	d := &Desk{home: home, ledgers: ledgers, out: out, origin: origin, waiting: map[string]map[uint64]*inquiry{}, stuck: map[protocol.EscrowID]bool{}}
 	d.witnessed.Size, d.recalls = maxWitnessed, map[protocol.PaymentID]recall{}
+	d.Refunds.told.Size, d.unsure = maxRefunds, map[protocol.PaymentID]bool{}
 	return d
 }
 
@@ -58,7 +63,7 @@ func (d *Desk) SetTime(now protocol.Instant) { d.now = now }
 func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) {
 	if m.Refunded {
 		if d.ledgers.Of(d.home).QueuedWhileShut(connector) < maxWaiting {
-			d.Refunded(ledgerclient.Party{Member: connector}, &m.Terms, m.Stub, func() { d.out.Send(connector, &protocol.Replayed{Tag: m.Tag}) })
+			d.takeRefund(connector, m)
 		}
 		return
 	}
@@ -89,12 +94,19 @@ func (d *Desk) Take(now protocol.Instant, connector string, m *protocol.Replay) 
 			d.out.Send(connector, &protocol.Replayed{Tag: m.Tag, Unread: true})
 			return
 		}
-		first.Proof, first.Charter = m.Proof, m.Charter
-		if m.Terms.Mode == protocol.Universal && m.Proof != nil && d.now < first.Expiry && m.Terms.Accepted(&m.Proof.Acceptance) {
-			d.claim(d.now, q.party, &first.Prepare, hops, m.Proof.Acceptance.Signature, maxWaiting)
-		}
-		q.first, q.hops, q.answer = first, hops, answer
-		q.begin()
+		d.ifToldRefunded(q.party, &first.Prepare, func(refunded bool) {
+			if refunded { // It ends so again, and the connector lists what it lacks.
+				delete(tags, m.Tag)
+				d.Refunded(q.party, &m.Terms, m.Stub, func() { d.out.Send(connector, &protocol.Replayed{Tag: m.Tag}) })
+				return
+			}
+			first.Proof, first.Charter = m.Proof, m.Charter
+			if m.Terms.Mode == protocol.Universal && m.Proof != nil && d.now < first.Expiry && m.Terms.Accepted(&m.Proof.Acceptance) {
+				d.claim(d.now, q.party, &first.Prepare, hops, m.Proof.Acceptance.Signature, maxWaiting)
+			}
+			q.first, q.hops, q.answer = first, hops, answer
+			q.begin()
+		})
 	})
 }
 

@@ -22,7 +22,7 @@ func (d *Desk) Changed(e *protocol.Escrow, payment protocol.PaymentID) {
 	if r, asked := d.recalls[payment]; asked && r.first == e.Slot {
 		delete(d.recalls, payment)
 	}
-	if !isFirstHop(e) {
+	if d.NoteEnd(e); !isFirstHop(e) {
 		return
 	}
 	switch d.Signatures.Note(d.ledgers.Of(d.home), e, payment); {
@@ -37,6 +37,9 @@ func (d *Desk) Changed(e *protocol.Escrow, payment protocol.PaymentID) {
 
 // search has a first hop that has not ended paid again, if anybody has its signature from before a restore.
 func (d *Desk) search(e *protocol.Escrow, payment protocol.PaymentID) {
+	if d.Refunds.told.Get(payment) {
+		return
+	}
 	if signature := d.witnessed.Get(payment); signature != (protocol.Signature{}) {
 		d.payAgain(e.Slot, payment, signature)
 	} else if first := e.Slot; predatesRestore(d.ledgers.Of(d.home), e) {

@@ -21,7 +21,7 @@ import (
 type Sweeper struct {
 	Config *config.Node
 	Home   *customer.Home
-	// Found is given each refund that has no sequel, and each executed escrow. The stream may never have shown them.
+	// Found is given each refund that has no sequel, each executed escrow, and each void that follows an attempt. The stream may never have shown them.
 	Found func(*protocol.Escrow)
 	// Loose has the cursors of the refunds that have no sequel yet. Once it has Swept, those from before we started are among them.
 	Loose map[slots.Key]uint64
@@ -88,7 +88,7 @@ func (s *Sweeper) read(sw *reading) {
 					s.Found(e)
 				}
 			}
-			if e.State == protocol.Executed {
+			if e.State == protocol.Executed || e.State == protocol.Voided && e.Attempt > 0 {
 				s.Found(e)
 			}
 			if e.Attempt == 0 {
