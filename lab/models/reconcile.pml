@@ -224,7 +224,8 @@ end:
   :: d_step { live(c-1) && st[c] == NONE && !shut[c] -> close(c) }
   :: d_step { atomicMode && live(c-1) && !consented[c] -> consented[c] = true }
   :: d_step { !atomicMode && st[c] == PAID && live(c-1) -> pay(c-1) }
-  :: d_step { spare && live(c-1) && (st[c] != BACK || !mayHandBack(c)) -> pay(c-1) }
+  /* By the time that it uses a spare, the hops after its own are past their expiries. It may be cut off from the next, and so not see a refund. */
+  :: d_step { spare && live(c-1) && !live(c) && !live(N-1) -> overtake(); pay(c-1); for (k : c .. N - 1) { expired[k] = true }; k = 0 }
   :: d_step { !atomicMode && st[c] == BACK && st[c-1] == HELD && (mayHandBack(c) || cleared[c] == N - 2 && live(c-1)) -> close(c-1); cleared[c] = 0 }
   :: d_step { !atomicMode && (cleared[c] > 0 || st[c] == BACK && live(c-1) && !mayHandBack(c)) && cleared[c] < N - 2 && clears(c, nextProbe(c)) -> cleared[c]++ }
   od
