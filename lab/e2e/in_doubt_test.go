@@ -58,7 +58,7 @@ func TestAnOperatorEndsWhatIsInDoubt(test *testing.T) {
 	t.run("relay ledger settle A --receipt receipt.json", "1 has paid 100 USD to 2")
 	t.expect(1, "relay ledger settle A --receipt receipt.json", "lists no customer's escrow")
 	t.await("relay receipt A:1 paid", "acceptance")
-	t.await("relay status A:1 first --json", "pending")
+	t.expect(1, "relay status A:1 first", "it is not yet known what became of this key")
 
 	t.run("relay ledger settle A --dismiss --in-doubt", "Closed 2 breaks")
 	t.run("relay ledger breaks A", "There are no open breaks")

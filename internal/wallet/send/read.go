@@ -71,9 +71,9 @@ func (s *Sender) Trace(gone customer.Gone, sender, key string, done customer.Ans
 		}
 	}
 	s.Slots.Find(sender, key, failed, func(e *protocol.Escrow, n *note) {
-		view := s.withTimeline(s.Slots.Payment(e, n), n)
+		view, unknown := s.ifKnown(s.withTimeline(s.Slots.Payment(e, n), n))
 		if len(view.Hops) == 0 {
-			done(view, nil)
+			done(view, unknown)
 			return
 		}
 		p := &payment{note: *n, slot: e.Slot, terms: e.Terms, id: e.Terms.ID()}
