@@ -2,9 +2,9 @@
 
 - State: open
 - Class: A
-- Takes: a stall, from outside the network, that is longer than the connector's gap, and that keeps the origin from claiming too
+- Takes: a stall that is longer than the connector's gap, of its incoming ledger or of all who could take the signature there
 - Found by: a review
-- Tests: `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing`, `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap`, `TestAStarvedNetworkCostsNoConnectorAUniversalPayment`
+- Tests: `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing`, `TestAConnectorThatIsCutOffClaimsWithTheReceiversSignature`, `TestAConnectorThatIsStarvedForLongerLosesNoMoreThanItsCap`, `TestAStarvedNetworkCostsNoConnectorAUniversalPayment`
 
 **This page is about a stall from outside.** A delay that Relay's own load brings about is another bug, as [3641](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) was. The evidence for that one's fix is only two full floods, in which no claim used half of its gap.
 In a harsher one, where the ledger's leader had a twentieth of a core, a claim still took up to 4.7 s of a gap of over 7.
@@ -30,13 +30,13 @@ The wait before going round a cut grows too, but [bug 5](005-strained-node-ignor
 
 **A wrong belief.** This page said that a stalled connector could not be helped. The argument forgot that the origin carries the signature too, and it now claims for the connector: [bug 2773](2773-an-origin-lets-a-paid-hop-expire.md).
 
-**What remains.** A loss takes a stall of the incoming ledger, or of the connector and the spare's way together: the last ledger, the receiver's wallet or the origin.
+**What remains.** A loss takes a stall of the incoming ledger, or of both who may claim there. Each has two sources of the signature: the connector has its outgoing ledger and the receiver's wallet, and the origin has that wallet and the last ledger.
 That stall must last until the connector's incoming escrow is about to expire.
 
 **An attempt that failed, and why.** In the simulator we paused the first of two connectors, killed the origin, and started it again 3 s before its own hop expired. That connector lost the payment, even when we let the origin claim after the later hop's expiry.
 The origin was also waiting out its patience three times. [Bug 5130](5130-a-restarted-origin-claims-too-late.md) mends both, and an origin that is back half a second before the expiry now claims in time there.
 
-**What might still be mended.** If the receiver's wallet dies between its claim and the news of it, no spare is ever made, though the last ledger has the signature. The origin does not ask that ledger for it. That is [bug 5131](5131-a-signature-gets-no-spare.md).
+**Two more ways were built.** The origin asks the last ledger for the signature ([5131](5131-a-signature-gets-no-spare.md)). And a receiver's wallet that hears nothing from the origin [sends it to the connectors](../keeping-a-signature.md).
 
 **Relay's own load.** That once added to such a stall: [bug 3431](3431-a-starved-start-loses-universal-payments.md). Now a wallet sends nothing after payments that have not arrived, and a connector stops paying out once news or a claim has used half of its gap, whatever wallets do.
 The last test starves a connector or a hub under wallets that keep to their credits, and under wallets that do not. That is evidence, and no proof for every load: [one flood on a full machine](3641-a-flooded-ledger-on-a-full-machine-is-late-with-a-claim.md) cost a payment before its leader's rounds were bounded.
@@ -51,6 +51,9 @@ Only a party that both ledgers trust can tell the two apart, and that is atomic 
 
 ## What is left to do
 
-**What to try.** Have the origin ask the last ledger for the signature, and have the receiver's wallet send it to the first connector too, as [2408](2408-a-hop-expires-during-a-restore.md) describes. Each further way makes a loss take one more fault. None covers an endless stall of the incoming ledger.
+No rule covers an endless stall, by the argument above. Two more would narrow it, and neither was built.
 
-**The tests.** The marked test cuts a connector off for 15 s and drops the spare, and the connector loses 50,000 of its 200,000. The unmarked tests pass, and keep the harm from growing.
+- A ledger that has been out could let its customers' escrows live a few seconds longer. That is safe only for a first hop, since a later one would outlive the hop before it.
+- An origin whose first hop was refunded, though the receiver was paid, could pay the connector afterwards. The sender may have spent the money by then, and an origin that cheats would not do it.
+
+**The tests.** The marked test cuts a connector off for 15 s and hides the signature from it and from the origin. The connector loses 50,000 of its 200,000. The unmarked tests pass, and keep the harm from growing.

@@ -1,12 +1,12 @@
-# 2408. The suspense account or a connector bears a universal payment whose hop expired during a restore
+# 2408. A connector that hides a lost payment lets a repeat of it reach its receiver again
 
 - State: open
 - Class: A
-- Takes: a restore, with the sender's wallet down until its hop expires, or a connector that never reports
+- Takes: a restore of the sender's ledger, and a connector that gives up what it is owed
 - Found by: a review
-- Tests: `TestAPaymentWhoseOriginIsDownThroughTheOutageIsBorneByItsSender`, `TestAPaymentThatAConnectorHidesReachesItsReceiverOnce`, `TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce`, `TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOnce`, `TestAPaymentThatAConnectorHidesIsChargedOnceWhenItIsRepeated`
+- Tests: `TestAPaymentThatAConnectorHidesReachesItsReceiverOnce`, `TestAPaymentWhoseOriginIsDownThroughTheOutageIsBorneByItsSender`, `TestNoConnectorClaimsWithTheSignatureOfAReceiverThatDeclines`, `TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce`, `TestAPaymentThatOnlyAQuietConnectorKnowsIsInTheLostWindowAndChargedAtMostOnce`, `TestAPaymentThatAConnectorHidesIsChargedOnceWhenItIsRepeated`
 
-**What the user sees, and what to do.** There are two cases.
+**What the user sees, and what to do.** There were two cases, and the first is fixed unless the receiver's wallet is cut off too.
 
 - A ledger in the middle of a universal route is lost, and the sender's wallet cannot claim its hop before that expires. The receiver keeps the payment, and the sender is refunded. The connector that paid lists an `unpaid` or `stranded` break, and the operator [settles it](../../docs/guides/reconciling.md#settle-the-breaks).
 - The sender's ledger loses a payment, and no connector on its route shows it. The sender has its money again, and the receiver keeps the payment, at that connector's cost. Nothing can be listed on that ledger, so `relay ledger restore` and `relay ledger breaks` name the lost window, and the latter names any connector that has not reported.
@@ -47,8 +47,13 @@ It also changes a long outage with no restore. The connector that cannot claim l
   That lengthens every universal payment's letter, shows signatures to connectors that had no part in them, and needs the model of reconciling extended. It was not built either.
 - If the sender's ledger loses the payment and every connector keeps quiet, neither that ledger nor its wallet can find it. That is not strictly impossible to mend: the receiver's wallet could replay it, if it were given the stub and read its history at every other ledger's restore. That was not built. The sender keeps its money, at the quiet connector's own cost.
 
+## The first case is fixed
+
+A receiver's wallet that hears nothing from the origin now [sends its signature to the route's connectors](../keeping-a-signature.md), with no longer letter. Each claims its incoming hop, and the restore brings back the hops between.
+If nothing from the receiver's side reaches the first ledger, the argument above holds. That is an endless stall, as in [2406](2406-a-starved-connector-loses.md).
+
 ## What is left to do
 
-**What to try.** The argument holds only if the first ledger is cut off from everybody. Have the receiver's wallet send its signature to the first connector, and replay what a sender's ledger has lost. The history above has both designs.
+**What to try.** Have every restored ledger ask the other ledgers' wallets for the stubs of what their customers have received, before it opens. It was not built. Nobody honest is out of pocket without it: the sender is charged once, and the receiver gains what the connector has given up.
 
-**The tests.** In the first marked test the receiver is paid, the sender pays nothing, and a connector lacks 102. In the second, an order of 100 pays its receiver 200. The unmarked tests pass, and keep the harm from growing.
+**The tests.** In the marked test, an order of 100 pays its receiver 200. The others pass.

@@ -1,13 +1,21 @@
 # 2684. A receiver that was told `paid` is not paid after a restore, if its sender's wallet misses the signature too
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a restore, after the receiver's ledger and its wallet's disk are destroyed, and the origin and the connectors have lost the signature too
 - Found by: a review
-- Tests: `TestAReceiverThatWasToldPaidKeepsThePaymentThoughBothWalletsLoseTheirDisks`, `TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce`
+- Tests: `TestAPaymentThatWasToldPaidOutlastsTheLossOfAllButItsFirstLedger`, `TestASilentOriginDelaysTheNewsOfAPaymentByThreeSeconds`, `TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce`
 
 **How it shows.** It is what remains of bugs 2401 and [2800](2800-a-restarted-origin-has-no-spare.md). The last hop executes, and its receiver is told. Before the signature has reached a ledger that survives,
 every replica of the last ledger is destroyed with its wallet's disk, and the origin and the connectors lose their memory. The surviving hops are refunded. A spare that is still on the wire is lost in the same way, and an origin needs two looks to [notice a silent site](2669-spare-unused-when-a-site-goes-silent.md).
+
+**The fix.** The receiver's wallet says `paid` only once the origin has answered its `WantKept`. The origin does so when its first hop has ended, and its own disk has synced the signature. Events, webhooks, the history and reads of one payment all wait. [The design](../keeping-a-signature.md) has the options and the cost.
+
+**What remains** is in [2991](2991-every-copy-of-a-signature-is-lost.md): the wait ends after 3 s, and a balance shows the money as soon as the ledger has it.
+
+**Why it was missed.** It was not. `lab/check` and the simulator excuse it by name, since we had argued that it could not be fixed.
+
+## Before the fix
 
 **What the user sees, and what to do.** The receiver's ledger lists the lost hop as `in_doubt`, with the payment's ID, the customer and the amount. Its operator finds `paid` in its own records, and [has the suspense account pay](../../docs/guides/reconciling.md#end-what-is-in-doubt), which happens at most once.
 The sender's wallet lists it from its refunded first hop, and the last connector from its refunded incoming one. If the restores have lost both of those too, any hop that is left has its next ledger list it. If none is left, the restore names the lost window.
@@ -38,9 +46,3 @@ It does not help if that disk is lost, or its power within a second, or if only 
 
 **Why the list is no fix.** By steps 1 to 5 the sender is refunded, and no connector is out of pocket. So the receiver can be paid only with the operator's money, and the loss moves and does not end.
 Intents were not built, since a wallet can save one and then decline. The list without them names every universal offer to that ledger that ran out in the lost window or the outage, and only the provider's own records can tell the paid ones from the rest.
-
-## What is left to do
-
-**What to try.** Attack step 2. Say `paid`, and free the money, only once the origin's ledger has saved the signature. That costs every universal payment a round trip and a commit.
-
-**The tests.** In the marked test the receiver is told `paid`, and has none of its 100 after the restore. The unmarked tests pass, and keep the harm from growing.

@@ -1,6 +1,6 @@
 # 6060. After a waiver or a dismissed doubt, an order that was told `refunded` can turn into `paid`
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a restore, the operator's word, and a proof that comes later
 - Found by: a review (K6)
@@ -11,4 +11,10 @@ The connector then returns, the operator settles its break, and the same key is 
 
 **Cause.** The refund is a guess, and is given as a final answer. A later proof still charges the sender, so that the connector is paid.
 
-**What to try.** Keep the answer, and pay a proof that comes after it from the suspense account, since the operator made the guess. Or keep the order `pending` until every member that was waived has reported.
+**The fix.** The answer is kept. Before the origin puts a universal payment back, it reads its key on the ledger. If the order has ended as refunded after that very attempt, it sends no proof, as in [5491](5491-a-refunded-order-is-charged-after-a-restore.md). The connector lists an `unpaid` break, which the suspense account pays. This needs nothing of the wallet's disk.
+
+**Cost.** The operator that guessed bears the payment, where it could charge the sender before. Each universal payment that is put back costs one more read.
+
+**What remains.** A sender that was told `paid` before the restore still hears `refunded` after a dismissal, as in [2991](2991-every-copy-of-a-signature-is-lost.md). A key that ended without that attempt, because the restore lost it and a repeat then failed, is not covered.
+
+**Why the checks missed it.** Promise 11 excepted it, so they allow it.

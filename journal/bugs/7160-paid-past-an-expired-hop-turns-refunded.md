@@ -1,6 +1,6 @@
 # 7160. A universal order that was told `paid` turns `refunded` after a restore, if a middle hop had expired
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: two connectors that are out for longer than their gaps, and then a restore of the sender's ledger
 - Found by: CI
@@ -13,6 +13,10 @@ Each of the two changes passed the model by itself. The assertion of [5470](5470
 
 **Why the fix of 5130 stays.** Without it an honest connector loses money, with no restore. Here the sender gains, and the loss stays with the connector that was late.
 
-**The model.** Its assertion now leaves out only the runs in which the origin claims past an expired hop, which it could not do before. With `OVERTAKEN` it leaves out none, and `lab/models/check` expects that to fail.
+**The fix.** Before a refunded hop ends a universal order, the origin looks for that payment among those whose first hops it has seen execute, in its memory and on its disk. If it is there, the first hop is put back. [5491](5491-a-refunded-order-is-charged-after-a-restore.md) is the other half of that rule.
 
-**What to try.** The origin could look for the signature before it lets a refunded hop end a universal order, as it does for one in doubt. It would have to do so only for an order that it had told `paid`, or it would charge one that it had told `refunded`, which is [5491](5491-a-refunded-order-is-charged-after-a-restore.md). Both need the final answer to be kept outside the ledger.
+**The model** has that step. It asserts that the step is needed only if a first hop was claimed, before any restore, while the hop before the last was refunded. With `FORGETFUL` it fails, as it should.
+
+**Cost.** A restore reads the wallet's file of signatures if any universal hop was refunded. A disk that hangs delays the ledger's opening by one repeat of the connector's, which is 2 s.
+
+**What remains.** If the wallet's disk is lost with the ledger, or its standby has taken over, no copy of the answer is left. The two runs, in which the sender was told `paid` and `refunded`, then look the same.

@@ -164,7 +164,7 @@ def may_be_gone(r: Any, p: Json, got: int) -> bool:
 
 
 def took_every_signature(r: Any, restore: Json, p: Json, got: int) -> bool:
-    """Open bug 2684: a universal payment's last ledger and its wallet died together, and the spare signature was still on the wire, or its origin failed too."""
+    """Open bug 2991: a universal payment's last ledger and its wallet died together, and the spare signature was still on the wire, or its origin failed too."""
     home, origin = p["receiver"].split(":")[0], p["sender"].split(":")[0] + "/wallet"
     on_the_wire = restore["stopping"] - r.ledger_bounds[home][0] < got
     if not (on_the_wire or restore["stopping"] - P.TIMELY < got and P.covered(r.troubles(lambda m, _: m["name"] == origin), got, restore["opened"])):

@@ -84,7 +84,7 @@ const feeFor = "fee for "
 func (m *move) feesMemo() string { return feeFor + m.id }
 func (m *move) crosses() bool    { return m.kind != cash && m.from.at != m.to.at }
 
-// mayStray reports whether a universal payment was refunded as stalled while a ledger was lost. That another may bear it is open bug 2408.
+// mayStray reports whether a universal payment was refunded as stalled while a ledger was lost. That another may bear it is open bug 2406.
 func (w *world) mayStray(m *move) bool {
 	return m.crosses() && m.order.Mode == client.Universal && m.state == client.Refunded && m.failure == "stalled" && slices.Contains(w.restores, m.chapter)
 }
