@@ -12,7 +12,7 @@ import (
 // A receiver can sign and yet decline, so we claim with one only at the last, and only if we cannot learn how our outgoing hop has ended.
 
 const (
-	// maxSpares is how many of one wallet's may wait to be matched with our forwards, which is done once in matchEvery.
+	// maxSpares is how many of one wallet's may wait to be matched with our forwards, which is done once in matchEvery. As many may wait to be used.
 	maxSpares  = 1 << 14
 	matchEvery = 250 * time.Millisecond
 )
@@ -21,16 +21,18 @@ type spares struct {
 	unmatched map[string]map[protocol.PaymentID]protocol.Signature // By wallet.
 	matched   protocol.Instant
 	due       node.Timers[spare]
+	waiting   map[string]int // How many of those each wallet has sent.
 }
 
 type spare struct {
 	f         *forward
+	wallet    string
 	signature protocol.Signature
 }
 
 func (s *spares) take(wallet string, m *protocol.Signed) {
 	if s.unmatched == nil {
-		s.unmatched = map[string]map[protocol.PaymentID]protocol.Signature{}
+		s.unmatched, s.waiting = map[string]map[protocol.PaymentID]protocol.Signature{}, map[string]int{}
 	}
 	if s.unmatched[wallet] == nil {
 		s.unmatched[wallet] = map[protocol.PaymentID]protocol.Signature{}
@@ -51,6 +53,7 @@ func (c *Connector) useSpares() {
 	checks := 0
 	for spare := range s.due.Due(c.now) {
 		f := spare.f
+		s.waiting[spare.wallet]--
 		inDoubt := f.stage != ended || f.to.restoredSince(f.in.PreparedAt)
 		if !inDoubt || !f.from.claims.Holds(f.in.ID) {
 			continue
@@ -74,13 +77,17 @@ func (c *Connector) matchSpares() {
 		}
 		if destination := c.config.Network.Ledger(f.leg.Destination); destination != nil {
 			if signature, ok := c.spares.unmatched[destination.Wallet][f.payment]; ok {
-				f.hasSpare, found = true, append(found, spare{f, signature})
+				f.hasSpare, found = true, append(found, spare{f, destination.Wallet, signature})
 			}
 		}
 	}
 	slices.SortFunc(found, func(a, b spare) int { return a.f.key.Compare(b.f.key) })
 	for _, s := range found {
-		c.spares.due.Add(s.f.in.Expiry.Add(-s.f.in.Expiry.Sub(s.f.leg.Out.Expiry)/2), s)
+		if c.spares.waiting[s.wallet] < maxSpares {
+			c.spares.waiting[s.wallet]++
+			c.spares.due.Add(s.f.in.Expiry.Add(-s.f.in.Expiry.Sub(s.f.leg.Out.Expiry)/2), s)
+		}
 	}
-	c.spares.unmatched, c.spares.matched = nil, c.now
+	clear(c.spares.unmatched)
+	c.spares.matched = c.now
 }
