@@ -31,3 +31,10 @@ Our first model let a connector claim at once, and failed: a confirmed payment w
 
 In `lab/cost`, a universal payment costs its two wallets 6.4 more allocations (of 73), 1.8 KB more of memory (of 25), one more digest and 82 more bytes sent (of 1,628). Their budgets were raised by that. An atomic payment costs nothing more.
 The receiver hears of its payment about one message and one sync after the sender does, where it used to hear first. The sender's time does not wait for any of it.
+
+These are single audited runs on two cores of a shared machine, whose speed drifts by more than the differences in CPU. The first figure is from before the change. The count of syncs leaves out the wallets' files, so we have no figure for those.
+
+| For each payment | The wallets' packets | The wallets' CPU | All nodes' CPU | Verdict |
+|---|---|---|---|---|
+| `small-universal` at 1 million an hour | 2.6, 3.8 | 1,081 µs, 1,108 | 5.15 ms, 4.92 | Both pass. |
+| `corridor` in universal mode, at 4 million | 0.65, 0.81 | 198 µs, 227 | 0.90 ms, 0.96 | Both pass. |

@@ -54,6 +54,7 @@ If nothing from the receiver's side reaches the first ledger, the argument above
 
 ## What is left to do
 
-**What to try.** Have every restored ledger ask the other ledgers' wallets for the stubs of what their customers have received, before it opens. It was not built. Nobody honest is out of pocket without it: the sender is charged once, and the receiver gains what the connector has given up.
+**What to try.** Have every restored ledger ask the other ledgers' wallets for the stubs of what their customers have received, before it opens. We tried asking without waiting. That mended the marked test, but not a repeat that comes sooner than the stubs, and in another test a wallet's check of deliveries no longer ended. To wait would let any wallet, or any payment that is still held, keep the ledger shut.
+Nobody honest is out of pocket without it: the sender is charged once, and the receiver gains what the connector has given up.
 
 **The tests.** In the marked test, an order of 100 pays its receiver 200. The others pass.

@@ -11,4 +11,7 @@ A plain stop for as long loses as much, which is [bug 2406](2406-a-starved-conne
 
 **Cause.** Two releases do not link to each other, so a connector cannot claim while its ledgers are on different ones. Its incoming escrow expires meanwhile.
 
-**What to try.** Let an upgrade be undone until the ledger has taken a new command, so that the old program can finish such payments. Or do not count the time of an upgrade towards the expiry of the escrows that were held through it.
+**No fix was built.** The test stops every ledger for an hour, and its connector would lose as much if the flag had been refused. So only a rule for long stops can pass it, and [2406](2406-a-starved-connector-loses.md) has two that would narrow those.
+Nor can the new program keep a ledger that still runs the old one from refunding.
+
+**What to try.** To take the flag away would be worse, since a ledger that must follow the others could then only wait for its connectors to lose. Let it hold only on evidence instead: the replica would change nothing until some other replica, or every connector with an escrow at stake, answers in the new release. That needs a link before the folder is opened.

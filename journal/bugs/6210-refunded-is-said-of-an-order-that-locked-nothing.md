@@ -11,3 +11,5 @@
 **Cause.** A wallet may send a connector a `Lock` before its own ledger has the order. A new process cannot tell whether the last one did that for a key. So for a while after its start, as its own clock measures that, it says `refunded` to be safe.
 
 **The fix that we would try.** Save an order before its `Lock` leaves, which costs a commit on each early lock. Or ask the connectors' ledgers before choosing the word.
+
+**Neither was built.** The first half breaks no promise: the guide defines `refunded` as "money may have been locked, and all of it came back". The second fix cannot work, since a process that left no trace left no route to ask about. The first is the same as never locking every hop at once.

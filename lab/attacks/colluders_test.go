@@ -110,7 +110,8 @@ func TestManyMembersRobAConnector(t *testing.T) {
 	t.Run("for a long time", func(t *testing.T) { robTogether(t, 24, 88_000) })
 }
 
-func robTogether(t *testing.T, members, cents int) {
+// robTogether runs each of meanwhile from when the first cent is claimed.
+func robTogether(t *testing.T, members, cents int, meanwhile ...func(*local.Network)) {
 	const perSecond = 4000
 	attackers, more := []string{"H"}, ""
 	for i := range members {
@@ -153,6 +154,13 @@ func robTogether(t *testing.T, members, cents int) {
 	}
 	parking.Wait()
 	t.Logf("all was parked with %v to spare", first.Sub(now()))
+
+	for _, do := range meanwhile {
+		attacking.Go(func() {
+			time.Sleep(first.Sub(now()))
+			do(h.network)
+		})
+	}
 
 	signature, paid := h.config.Key.Sign(terms.ID().Acceptance()), 0
 	flood := func() {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/local"
 	"example.com/relay/lab/bugs"
 )
 
@@ -26,7 +27,19 @@ func TestManyClaimsCrossALineThatFallsToTheStatedSlowest(t *testing.T) {
 	})
 }
 
-func TestHundredsOfMembersCannotRobAConnector(t *testing.T) {
+// Once the escrows are in, the incoming ledger runs for only 5 ms in each 100.
+func TestAFloodOnAStarvedLedgerCannotRobAConnector(t *testing.T) {
 	bugs.Open(t, 6090, bugs.Sometimes)
-	robTogether(t, 400, 8000)
+	robTogether(t, setting("MEMBERS", 64), 8000, func(n *local.Network) {
+		signal := func(s syscall.Signal, wait time.Duration) {
+			for _, replica := range n.Directory.Ledger("A").Replicas {
+				_ = n.SignalNoWait(replica, s) // It may have ended with the test.
+			}
+			time.Sleep(wait)
+		}
+		for end := time.Now().Add(12 * time.Second); time.Now().Before(end); {
+			signal(syscall.SIGSTOP, 95*time.Millisecond)
+			signal(syscall.SIGCONT, 5*time.Millisecond)
+		}
+	})
 }
