@@ -19,6 +19,9 @@ func (d *disaster) doubts(ledger string) []protocol.Break {
 	return slices.DeleteFunc(d.do(ledger, &protocol.GetBreaks{}).Body.(*protocol.Breaks).Breaks, func(x protocol.Break) bool { return !openDoubt(x) })
 }
 
+// hideSightedSignatures is a listener that keeps origins from reading a signature on its last ledger.
+func hideSightedSignatures(_ *machine, e node.Envelope) { hideSignature(e.Message) }
+
 // One offer is declined after the backup. Another is still open, and keeps its connector from finishing before that goes silent.
 func TestAConnectorThatHasReportedAndGoneSilentKeepsNoEscrowLockedPastAWaiver(t *testing.T) {
 	slow.Medium(t)
@@ -63,11 +66,14 @@ func TestAClaimOfAnEscrowInDoubtDoesNotKeepItsConnectorOutOfUniversalMode(t *tes
 	})
 }
 
-// loseEverySignature keeps the news of a payment over some ledgers from all but its receiver, and has every wallet and connector forget it.
+// toldAlone is when a flight's receiver has been told that it is paid, though its origin has never said that the signature is kept.
+const toldAlone = 3200 * ms
+
+// loseEverySignature keeps the news of a payment over some ledgers from all but its receiver until then, and has every wallet and connector forget it.
 func (d *disaster) loseEverySignature(ledgers string) {
 	d.spec.signedLost = true
 	d.at(time.Second+90*ms, d.named[fmt.Sprint("c", len(ledgers)-1)].pause)
-	d.forgetAll(time.Second + 201*ms)
+	d.forgetAll(time.Second + toldAlone + ms)
 	d.runUntil(d.end)
 	d.awaitBooks()
 }
@@ -78,7 +84,7 @@ func TestAReceiverWhosePaymentIsLostWithBothWalletsIsListedAndPaidOnce(t *testin
 	for _, loss := range [][2]string{{"AB", "B"}, {"ABC", "BC"}, {"ABCD", "CD"}, {"ABC", "AC"}} {
 		for _, outage := range []time.Duration{flightDeadline + time.Second, time.Minute} {
 			last := loss[0][len(loss[0])-1:]
-			_, counts := flight{ledgers: loss[0], lost: loss[1], answer: 100 * ms, down: 200 * ms, outage: outage}.play(t, func(d *disaster) {
+			_, counts := flight{ledgers: loss[0], lost: loss[1], answer: 100 * ms, down: toldAlone, outage: outage}.play(t, func(d *disaster) {
 				d.loseEverySignature(loss[0])
 				listed := d.doubts(last)
 				if !slices.Contains(d.received[d.orders[0]], client.Paid) || d.available(last, "1") != customerBalance {
@@ -105,9 +111,10 @@ func (d *disaster) keepTheOriginDown() {
 	d.runUntil(d.end)
 }
 
-// The sender's wallet cannot claim, and its hop expires while the ledgers between are down. The connector that is left unpaid lists that.
+// The sender's wallet cannot claim, the receiver's reaches no connector, and the first hop expires while the ledgers between are down. The connector that is left unpaid lists that.
 func TestAPaymentWhoseOriginIsDownThroughTheOutageIsListedAndPaidOnce(t *testing.T) {
 	longOutage.play(t, func(d *disaster) {
+		d.spec.signedLost = true
 		d.keepTheOriginDown()
 		owed := slices.DeleteFunc(d.awaitBooks().breaks["C"], openDoubt)
 		if len(owed) != 1 || owed[0].Kind != protocol.Unpaid || owed[0].Payee != "c3" || owed[0].Amount != 102 {
@@ -216,7 +223,7 @@ func TestAnOrderThatIsDismissedWhileItsKeyIsInDoubtEndsOnceItsConnectorReports(t
 	for action, want := range map[workload.Action]client.State{workload.Decline: client.Refunded, workload.Accept: client.Paid} {
 		attack(t, func(d *disaster) {
 			o, c0 := d.send(time.Second, client.Universal, action, 20*time.Second), d.named["c0"]
-			o.Receiver = "B:1"
+			o.Receiver, d.listener = "B:1", hideSightedSignatures
 			d.lose("A", 1500*ms, 4*time.Second, time.Second)
 			d.at(4*time.Second, func() { c0.kill(kept) })
 			d.at(4500*ms, func() { startEmpty(d.named["A/wallet"]); startEmpty(d.named["B/wallet"]) })
@@ -245,13 +252,13 @@ func TestAnOrderThatIsDismissedWhileItsKeyIsInDoubtEndsOnceItsConnectorReports(t
 func TestNoFurtherAttemptFollowsOneThatIsListedInDoubt(t *testing.T) {
 	slow.Medium(t)
 	for _, outage := range []time.Duration{time.Second, 10 * time.Second, 30 * time.Second} {
-		for _, left := range []time.Duration{8 * time.Second, 20 * time.Second} {
+		for _, left := range []time.Duration{11 * time.Second, 23 * time.Second} {
 			attack(t, func(d *disaster) {
 				o := d.send(time.Second, client.Universal, workload.Accept, left)
 				o.Receiver, o.wait, d.spec.signedLost = "B:1", 2*time.Second, true
 				d.at(2900*ms, d.named["c0"].pause)
-				d.lose("B", 0, 3500*ms, outage)
-				d.forgetAll(3501 * ms)
+				d.lose("B", 0, 6500*ms, outage)
+				d.forgetAll(6501 * ms)
 				d.runUntil(d.now.Add(3 * time.Minute))
 				d.endDoubts(d.awaitBooks())
 				if got := d.available("B", "1") - customerBalance; got != 100 {
