@@ -804,11 +804,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2405](2405-a-late-hop-exceeds-a-limit.md) | A | A grant's limit or a bill is exceeded by a hop that is put back after the ledger has opened | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
 | [2406](2406-a-starved-connector-loses.md) | A | An honest connector loses universal payments if it or a ledger is stalled for longer than the published bounds allow | a review | **open** | `TestAConnectorThatIsStarvedBeyondItsGapLosesNothing` |
 | [2407](2407-a-standby-gap-is-too-short.md) | A | A connector with a standby can miss a claim on a pair that the standby's file lacks | a review, and again by a later one (K11) | fixed | `TestAWaitingNodeClaimsAtOnceOnAPairThatItsFileLacks` |
-| [2408](2408-a-hop-expires-during-a-restore.md) | A | The suspense account or a connector bears a universal payment whose hop expired during a restore | a review | **open** | `TestAPaymentWhoseOriginIsDownThroughTheOutageIsBorneByItsSender` |
+| [2408](2408-a-hop-expires-during-a-restore.md) | A | A connector that hides a lost payment lets a repeat of it reach its receiver again | a review | **open** | `TestAPaymentThatAConnectorHidesReachesItsReceiverOnce` |
 | [2409](2409-refunded-turns-into-refused.md) | B | After a restore, a repeat of an order that was told `refunded` is told `refused` | a review | fixed | `TestAnOrderThatWasRefundedIsStillRefundedAfterARestore` |
 | [2410](2410-a-lost-payment-stays-posted.md) | A | A payment that a restore loses for good stays posted in a bank's core | a review | **open** | `TestAPaymentThatTheCoreHasPostedIsChargedAfterARestore` |
 | [2411](2411-reconciling-misses-hops.md) | A | Reconciling does not put back every hop that has a survivor | a review | fixed | `TestAPayoutOnAForgottenLedgerIsFound` |
-| [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back serves on while all its witnesses are down, and a repeated order can then pay twice | a review | **open** | `TestAKeyPaysOnceThoughItsLedgerGoesBackWhileEveryWitnessIsDown` |
+| [2412](2412-a-ledger-that-went-back-serves-on.md) | A | A ledger that has gone back serves on while all its callers are down, and a repeated order can then pay twice | a review (K12) | fixed | `TestAKeyPaysOnceThoughItsLedgerGoesBackWhileEveryWitnessIsDown` |
 | [2413](2413-escrows-of-a-wound-up-committee.md) | A | Atomic escrows that no member has decided stay locked if a wound-up committee has a silent member | a review | fixed | `TestAWoundUpCommitteeDecidesEveryPaymentThoughOneMemberIsSilent` |
 | [2414](2414-replay-after-an-unfinished-copy.md) | A | A replica that replays its log after an unfinished copy may apply a repeat differently from its peers | a review | fixed | `TestAnUnfinishedCopyDoesNotHideTheFirstRecordOfASlotThatIsFilledAgain` |
 | [2415](2415-a-final-answer-changes.md) | B | After a restore, `refunded` or `refused` can turn into `paid` with no waiver | a review | fixed | `TestAFrozenEscrowIsNotRefundedAndThenPaid` |
@@ -818,7 +818,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2419](2419-a-cipher-of-our-own.md) | C | Letters use a cipher of our own and short pseudonyms, which have had no independent review | a review | fixed | `TestASealedTextOpensOnlyAsItWasSealed` |
 | [2420](2420-fresh-misses-its-mark.md) | E | Under a siege of new accounts, fewer than 99% of honest payments are paid | a review | fixed | `TestHonestPaymentsOutlastASiegeOfNewAccounts` |
 | [2421](2421-targets-of-speed-and-scale.md) | E | Targets of speed, scale and storage are missed | a review | **open** | `TestPaymentsRoundTheWorldMeetTheirMarks` |
-| [2422](2422-a-sound-majority-waits.md) | A | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review | **open** | `TestASoundMajorityServesUnattendedThoughOneOfItWasDemoted` |
+| [2422](2422-a-sound-majority-waits.md) | A | A ledger with a sound majority waits for an operator if a voter dies before a demoted replica is back | a review (K22) | fixed | `TestASoundMajorityServesUnattendedThoughOneOfItWasDemoted` |
 | [2423](2423-a-dead-ledger-keeps-others-shut.md) | D | One dead ledger keeps every restored ledger shut until a waiver | a review | **open** | `TestARestoredLedgerOpensThoughAnUnrelatedOneIsDown` |
 | [2424](2424-disks-fill-in-the-end.md) | D | Nothing deletes archives, so a disk fills in the end and its ledger refuses work | a review | fixed | `TestReplicasShareOneCopyInAStoreAndServeItsHistory` |
 | [2425](2425-a-closing-has-no-bound.md) | D | Made-up payments with one deadline make a closing that is too large to copy | a review | fixed | `TestAClosingIsBoundedThoughItsPaymentsShareADeadline` |
@@ -909,7 +909,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2681](2681-a-shut-ledger-blames-a-connector.md) | B | Orders to a shut ledger end at once as `stalled`, and an honest connector is avoided | an independent trial | fixed | `TestAnOrderToAShutLedgerWaitsAndBlamesNobody` |
 | [2682](2682-a-local-offer-lapses-after-a-restore.md) | E | A universal offer within one ledger is refunded after a restore, though it has time left | an independent trial | fixed | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestore` |
 | [2683](2683-a-receiver-claims-an-earlier-hop.md) | A | A receiver's wallet that declines a universal payment can still have its sender charged | a review | fixed | `TestAReceiverThatDeclinesCannotClaimAnEarlierHop` |
-| [2684](2684-a-spare-signature-is-lost-too.md) | A | A receiver that was told `paid` is not paid after a restore, if its sender's wallet misses the signature too | a review | **open** | `TestAReceiverThatWasToldPaidKeepsThePaymentThoughBothWalletsLoseTheirDisks` |
+| [2684](2684-a-spare-signature-is-lost-too.md) | A | A receiver that was told `paid` is not paid after a restore, if its sender's wallet misses the signature too | a review | fixed | `TestAPaymentThatWasToldPaidOutlastsTheLossOfAllButItsFirstLedger` |
 | [2685](2685-a-local-offer-lapses-after-a-restart-too.md) | E | A universal offer within one ledger is refunded after a restore, if its wallet has restarted or has a standby | a review | **open** | `TestAUniversalOfferWithinOneLedgerGoesOnAfterARestoreAndARestart` |
 | [2686](2686-a-decline-with-its-ledger-down.md) | B | A declined payment ends with the wrong reason, if the word of that is lost and the receiver's ledger cannot show it | a review | fixed | `TestNoReasonIsMadeUpForADeclineThatNobodyCanShow` |
 | [2687](2687-senders-go-with-a-lost-key.md) | E | A wallet that loses its key file cannot show the senders and memos of earlier incoming payments, or return them | a review | fixed | `TestAWalletThatHasLostItsKeyStillKnowsItsSenders` |
@@ -1032,7 +1032,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [2960](2960-a-lost-pooled-closing-cannot-be-repeated.md) | B | A pooled account's lost closing cannot be repeated once the core has a new holder | a review | fixed | `TestALostClosingCanBeRepeatedThoughTheCoreHasANewHolder` |
 | [2961](2961-a-lost-already-posted-is-told-as-declined.md) | B | A lost `already_posted` is told as `declined` | a review | fixed | `TestALostWordOfTheReceiversBankIsNotTakenForADecline` |
 | [2980](2980-an-old-forgery-in-the-lost-window.md) | A | A thief's forgery that an earlier release credited is credited again, if a restore after the upgrade loses it | a review | fixed | `TestWhatAnEarlierReleaseCreditedUnderEitherIDIsNotCreditedAgain` |
-| [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | **open** | `TestAConnectorPaysAgainThoughItsDiskAndBothItsLedgersLoseThePrice` |
+| [2990](2990-a-price-lost-with-both-ledgers.md) | A | A lost payout is not made again if its connector has lost its disk and both its ledgers, and has raised the price | a review | fixed | `TestAConnectorPaysAgainThoughItsDiskAndBothItsLedgersLoseThePrice` |
 | [2991](2991-every-copy-of-a-signature-is-lost.md) | A | A universal payment that was told `paid` is in doubt after a restore, if every copy of its signature is destroyed | a review | **open** | `TestAPaidPaymentWithinOneLedgerOutlastsARestoreAndTheLossOfItsWalletsDisk` |
 | [3020](3020-a-thawed-notary-serves-beside-its-successor.md) | E | A notary that thaws goes on voting beside its successor | a review | fixed | `TestOfTwoProcessesOnlyTheOneThatTheDirectoryNamesServes` |
 | [3021](3021-a-silent-members-yes-is-pruned.md) | A | An atomic payment stays settled on some hops and locked on the others, if its committee loses its log and a member is silent | a review | fixed | `TestAVerdictThatReachedOneHopSettlesThemAll` |
@@ -1163,21 +1163,21 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [5020](5020-notaries-drop-timely-acceptances.md) | B | With a slow log, notaries drop timely acceptances beyond 32,768, and those payments are refunded | an independent trial (G2) | fixed | `TestTimelyAcceptancesAreKeptWhileTheLogIsSlow` |
 | [5021](5021-a-lagging-or-full-notary-drops-acceptances.md) | B | A notary that is far behind, or nearly out of disk, drops timely acceptances | a review of the fix for G2 | **open** | `TestAcceptancesThatWereConfirmedBeforeARationAreKept` |
 | [5030](5030-a-batch-confirms-an-acceptance-that-has-not-left.md) | B | A payment is refunded though its receiver's acceptance was confirmed seconds before the deadline | an independent trial (G3) | fixed | `TestNoCallConfirmsAnAcceptanceBeforeItHasLeft` |
-| [5031](5031-an-answer-is-lost-with-its-link.md) | B | A payment is refunded though its acceptance was confirmed, if that had yet to leave a wallet that dies | a review of the fix for G3 | **open** | `TestAnAcceptanceIsNotConfirmedWhileItWaitsForItsLinks` |
+| [5031](5031-an-answer-is-lost-with-its-link.md) | B | A payment is refunded though its acceptance was confirmed, if that had yet to leave a wallet that dies | a review of the fix for G3 | fixed | `TestAnAcceptanceIsNotConfirmedWhileItWaitsForItsLinks` |
 | [5040](5040-a-connectors-totals-turn-negative.md) | B | A connector's status says that it has received and paid negative sums | an independent trial (G4) | fixed | `TestTotalsStayTrueBeyondSixtyFourBits` |
 | [5050](5050-a-retry-during-a-start-goes-round-the-lists.md) | C | A wallet that has just started pays through a refused connector, and the payment may be impossible to return | an independent trial (G5) | fixed | `TestARetryDuringAStartWaitsForTheListsAndBearsItsHoldersMark` |
 | [5060](5060-a-follower-far-behind-never-catches-up.md) | D | A distant replica that has missed 32 MiB of log never catches up, and one more failure stops the ledger | an independent trial (G6) | fixed | `TestADistantFollowerCatchesUpWithMoreLogThanALinkTakesAtOnce` |
-| [5070](5070-an-overloaded-wallet-pays-nothing.md) | D | An overloaded wallet stops paying, and uses up its orders' keys | an independent trial (G7) | **open** | `TestAnOverloadedWalletStillPaysAfterARestart` |
+| [5070](5070-an-overloaded-wallet-pays-nothing.md) | D | An overloaded wallet stops paying, and uses up its orders' keys | an independent trial (G7) | fixed | `TestABacklogOfLateOrdersIsRefusedWithItsKeysFree` |
 | [5080](5080-a-clock-put-right-stops-the-committee.md) | D | A notary's clock is put right while another is down, and the committee stops for as long as the step | an independent trial (G8) | fixed | `TestAClockThatIsPutBackBetweenBlocksStopsNothing` |
 | [5090](5090-a-stuttering-destination-slows-an-account.md) | E | One stuttering destination slows an account's payments to other ledgers | an independent trial (G9) | **open** | `TestAStutteringDestinationLeavesAnAccountsOtherPaymentsPrompt` |
 | [5100](5100-a-slow-disk-keeps-the-lead.md) | E | A leader whose syncs take about a second keeps the lead for 20 s or more | an independent trial (G10) | fixed | `TestALeaderIsReplacedWhereverItsDiskLiesBetweenSlowAndHung` |
 | [5101](5101-a-slow-leader-outlasts-the-failover.md) | E | A leader whose syncs take about a second keeps the lead for up to 3 s | an independent trial (G10) | **open** | `TestALeaderWhoseSyncsTakeASecondIsReplacedWithinTheFailover` |
 | [5102](5102-late-acknowledgements-move-no-leader.md) | E | A leader that alone gets its followers' acknowledgements late keeps the lead | an independent trial (G10) | **open** | `TestALeaderThatAloneGetsItsAcknowledgementsLateHandsOver` |
-| [5110](5110-a-restarted-wallet-decodes-what-it-refuses.md) | E | A busy wallet that restarts can be out for half a minute or more | an independent trial (G11) | **open** | `TestAWalletThatIsNotServingRefusesABatchUndecoded` |
+| [5110](5110-a-restarted-wallet-decodes-what-it-refuses.md) | E | A busy wallet that restarts can be out for half a minute or more | an independent trial (G11) | fixed | `TestAWalletThatIsNotServingRefusesABatchUndecoded` |
 | [5120](5120-a-wallet-has-a-notary-listed-as-missing.md) | E | One wallet has an honest notary listed as missing, and other wallets leave it | an independent trial (G12) | fixed | `TestBatchesThatOneWalletHidesFromAMemberAreNotShownToTheLedgers` |
 | [5121](5121-forged-answers-lengthen-the-beat.md) | E | One wallet's forged answers put the whole network on a long beat | an independent trial (G12) | fixed | `TestOnlyAnswersThatALedgerHasCountedLengthenTheBeat` |
 | [5130](5130-a-restarted-origin-claims-too-late.md) | A | A stalled connector loses a universal payment, though the sender's wallet is back in time | an independent trial (G13, K8) | fixed | `TestAnOriginThatIsBackJustBeforeAnExpiryClaimsInTime` |
-| [5131](5131-a-signature-gets-no-spare.md) | A | A stalled connector loses a universal payment if the receiver's wallet dies just after claiming it | a review of the fix for G13 | **open** | `TestAnOriginClaimsThoughTheReceiversWalletDiedBeforeTheNewsOfItsClaim` |
+| [5131](5131-a-signature-gets-no-spare.md) | A | A stalled connector loses a universal payment if the receiver's wallet dies just after claiming it | a review of the fix for G13 | fixed | `TestAnOriginClaimsThoughTheReceiversWalletDiedBeforeTheNewsOfItsClaim` |
 | [5140](5140-a-replaced-standby-misses-payments-that-were-taken-over.md) | A | A connector loses a payment that it took over, though its other node is up and ready | an independent trial (G14) | fixed | `TestAReplacedNodeClaimsAPaymentThatItsPartnerTookOver` |
 | [5150](5150-a-list-lets-a-repeat-pay-again.md) | A | A repeated Open Payments call pays twice once a list has been asked for | an independent trial (G15, K16) | fixed | `TestARepeatPaysOnceThoughAListHasShownItsPayment` |
 | [5160](5160-a-price-with-a-slash-is-read-upside-down.md) | A | A price with a slash is read upside down | an independent trial (G16) | fixed | `TestAPriceIsReadExactlyAndOnlyOneWayUp` |
@@ -1229,24 +1229,24 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [5460](5460-an-expulsion-lets-a-key-pay-twice.md) | A | Expelling a silent connector lets a lost order pay again, with no waiver | an independent trial (G46, K3) | fixed | `TestAnExpulsionEndsNoDoubtAboutALostKey` |
 | [5470](5470-paid-turns-refunded-when-a-waived-connector-returns.md) | A | A paid order turns into a refunded one when a waived connector returns | an independent trial (G47) | fixed | `TestAPaidOrderStaysPaidThoughItsLastHopWasRefundedAsInDoubt` |
 | [5480](5480-a-restore-discards-confirmed-fees.md) | A | After a restore, one change of fees deletes all the others, if the wallet's key was ever revoked | an independent trial (G48) | fixed | `TestARestoreKeepsTheFeesThatWereConfirmedAfterAnOldTheft` |
-| [5490](5490-paid-turns-pending-after-a-restore.md) | B | A paid order is told as pending after a restore | an independent trial (G49) | **open** | `TestAPaidOrderIsNotToldAsPendingAfterARestore` |
-| [5491](5491-a-refunded-order-is-charged-after-a-restore.md) | B | An order that was told `refunded` is charged after a restore | an independent trial (G49, K37) | **open** | `TestARefundedOrderIsNotChargedAfterARestore` |
+| [5490](5490-paid-turns-pending-after-a-restore.md) | B | A paid order is told as pending after a restore | an independent trial (G49) | fixed | `TestAPaidOrderIsNotToldAsPendingAfterARestore` |
+| [5491](5491-a-refunded-order-is-charged-after-a-restore.md) | B | An order that was told `refunded` is charged after a restore | an independent trial (G49, K37) | fixed | `TestARefundedOrderIsNotChargedAfterARestore` |
 | [5500](5500-a-frozen-payer-makes-up-a-lost-hop.md) | C | After any restore, a frozen connector can empty its account | an independent trial (G50) | fixed | `TestAFrozenPayerMovesNothingOnItsOwnWordAfterARestore` |
 | [5510](5510-an-old-restore-leaves-a-mark-for-good.md) | D | After one restore from an earlier release's backup, a later pool or waiver stops all payments | an independent trial (G51) | fixed | `TestAnEarlierReleasesBackupThatIsReconciledSpoilsNoLaterWaiver` |
 | [6010](6010-a-restore-loses-what-only-its-ledger-had.md) | A | A restore loses the deposits, withdrawals, transfers and payments within one ledger that came after its backup | a review (K1) | **open** | `TestCashAndPaymentsWithinOneLedgerOutlastARestore` |
 | [6020](6020-a-restore-lifts-an-operators-freeze.md) | C | A restore lifts an operator's freeze, and the frozen connector pays out again at once | a review (K2) | **open** | `TestAConnectorThatWasFrozenPaysNothingOutAfterARestore` |
-| [6021](6021-confirming-all-revives-a-revoked-grant.md) | C | After a restore, `relay confirm --all` revives a grant that was revoked | a review (K2) | **open** | `TestAGrantThatWasRevokedStaysSoThoughAllIsConfirmedAfterARestore` |
-| [6040](6040-a-late-break-pays-the-next-holder.md) | A | After a waiver, a payment that a restore had lost is paid to the account's next holder | a review (K4) | **open** | `TestABreakDoesNotPayTheHolderThatCameAfterAWaiver` |
-| [6050](6050-unknown-keys-lets-a-key-pay-again.md) | A | After `relay ledger waive --unknown-keys`, a repeated order pays again | a review (K5) | **open** | `TestAKeyPaysOnceThoughTheOperatorWaivesUnknownKeys` |
-| [6051](6051-old-keys-lets-a-key-pay-again.md) | A | After `relay ledger waive --old-keys`, a repeat of a very old order pays again | a review (K5) | **open** | `TestAKeyPaysOnceThoughTheOperatorWaivesOldKeys` |
-| [6052](6052-a-wrong-vouch-loses-transfers.md) | A | A wrong `--vouch` loses confirmed transfers | a review (K5) | **open** | `TestAWrongVouchLosesNoConfirmedTransfer` |
+| [6021](6021-confirming-all-revives-a-revoked-grant.md) | C | After a restore, `relay confirm --all` revives a grant that was revoked | a review (K2) | fixed | `TestAGrantThatWasRevokedStaysSoThoughAllIsConfirmedAfterARestore` |
+| [6040](6040-a-late-break-pays-the-next-holder.md) | A | After a waiver, a payment that a restore had lost is paid to the account's next holder | a review (K4) | fixed | `TestABreakDoesNotPayTheHolderThatCameAfterAWaiver` |
+| [6050](6050-unknown-keys-lets-a-key-pay-again.md) | A | After `relay ledger waive --unknown-keys`, a repeated order pays again | a review (K5) | fixed | `TestAKeyPaysOnceThoughTheOperatorWaivesUnknownKeys` |
+| [6051](6051-old-keys-lets-a-key-pay-again.md) | A | After `relay ledger waive --old-keys`, a repeat of a very old order pays again | a review (K5) | fixed | `TestOnlyNewAccountsUseUndatedKeysWhileTheFirstVolumesAreGone` |
+| [6052](6052-a-wrong-vouch-loses-transfers.md) | A | A wrong `--vouch` loses confirmed transfers | a review (K5) | fixed | `TestAWrongVouchLosesNoConfirmedTransfer` |
 | [6053](6053-a-wrong-word-makes-two-ledgers.md) | A | A wrong `--old-machines-off`, or a clone of a running majority, makes two ledgers | a review (K5) | **open** | `TestAWrongWordThatTheOtherMachinesAreOffMakesNoSecondLedger` |
 | [6054](6054-upgrade-anyway-can-cost-a-connector.md) | A | An upgrade with `--upgrade-anyway` can cost a connector a universal payment | a review (K5) | **open** | `TestAnUpgradeOnTheOperatorsWordCostsNoConnectorAPayment` |
-| [6060](6060-refunded-turns-into-paid.md) | B | After a waiver or a dismissed doubt, an order that was told `refunded` can turn into `paid` | a review (K6) | **open** | `TestAnOrderThatWasDismissedAndToldRefundedIsNotThenPaid` |
-| [6070](6070-a-closing-that-is-repeated-twice.md) | B | If a lost closing is repeated twice, the account's true holder is refused its own payments | a review (K7) | **open** | `TestAHolderKeepsItsPaymentThoughALostClosingIsRepeatedTwice` |
-| [6090](6090-a-flood-can-make-a-claim-late.md) | A | A flood on a starved ledger can still make a connector's claim late | a review (K9) | **open** | `TestHundredsOfMembersCannotRobAConnector` |
+| [6060](6060-refunded-turns-into-paid.md) | B | After a waiver or a dismissed doubt, an order that was told `refunded` can turn into `paid` | a review (K6) | fixed | `TestAnOrderThatWasDismissedAndToldRefundedIsNotThenPaid` |
+| [6070](6070-a-closing-that-is-repeated-twice.md) | B | If a lost closing is repeated twice, the account's true holder is refused its own payments | a review (K7) | fixed | `TestAHolderKeepsItsPaymentThoughALostClosingIsRepeatedTwice` |
+| [6090](6090-a-flood-can-make-a-claim-late.md) | A | A flood on a starved ledger can still make a connector's claim late | a review (K9) | **open** | `TestAFloodOnAStarvedLedgerCannotRobAConnector` |
 | [6100](6100-a-slow-line-loses-claims.md) | A | A connector loses universal payments if its line suddenly slows while many are open | a review (K10) | **open** | `TestManyClaimsCrossALineThatFallsToTheStatedSlowest` |
-| [6120](6120-a-slewed-lone-clock-expires-escrows.md) | A | A lone replica whose clock runs fast expires escrows early | a review (K12) | **open** | `TestALoneClockThatIsSlewedWithItsUptimeCutsShortNoEscrow` |
+| [6120](6120-a-slewed-lone-clock-expires-escrows.md) | A | A lone replica whose clock runs fast expires escrows early | a review (K12) | fixed | `TestALoneClockThatIsSlewedWithItsUptimeCutsShortNoEscrow` |
 | [6130](6130-a-wiped-notary-misses-retired-committees.md) | E | A notary that has lost its folder may copy the closings of only some 500 retired committees until it starts again | a review (K13) | **open** | `TestAMemberThatLosesItsFolderHearsOfEveryRetiredCommitteeAtOneStart` |
 | [6140](6140-an-untraced-double-payment-in-ci.md) | A | CI once reported a double payment after a restore of two ledgers, and its record is lost | CI (K14) | **open** | `lab/check/setbacks.py --seed 4 --seconds 1 --rate 30 --only restore:B+C:2` |
 | [6180](6180-a-key-in-a-path-can-name-another-payment.md) | B | Behind nginx, a key in the path can be denied, or show another payment | a review (K18) | **open** | `TestAKeyInAPathIsNeverTakenForAnother` |
@@ -1268,7 +1268,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [6350](6350-a-first-search-takes-minutes.md) | E | The first search of a large account takes minutes, after every start | a review (K35) | fixed | `TestASearchReadsOnlyMarksAndPausesWithoutSkipping` |
 | [6360](6360-a-slow-machine-makes-payments-late.md) | E | With one slow leader, wallet or notary, many payments take over a second | a review (K36) | **open** | `TestPaymentsArePromptSoonAfterAMachineTurnsSlow` |
 | [6380](6380-an-escrow-in-doubt-stays-locked.md) | E | After a restore, a universal escrow stays locked past its expiry until the operator acts | a review (K38) | **open** | `TestADeclinedUniversalEscrowThatARestoreHoldsAgainIsRefundedByItsExpiry` |
-| [6400](6400-a-dropped-voter-stops-the-ledger.md) | D | An entry that drops a voter outright can stop the ledger | a review (K40) | **open** | `TestAnEntryThatDropsAVoterAndOneFaultDoNotStopTheLedger` |
+| [6400](6400-a-dropped-voter-stops-the-ledger.md) | D | An entry that drops a voter outright can stop the ledger | a review (K40) | fixed | `TestAnEntryThatDropsAVoterAndOneFaultDoNotStopTheLedger` |
 | [7000](7000-torn-disks-on-a-starved-machine.md) | E | On a starved machine, six power cuts in a row become one outage that outlasts a deadline, and timely acceptances are refunded | a review | **open** | `TestTornDisksLoseNothingOnAStarvedMachine` |
 | [7011](7011-a-hung-leader-beside-a-near-follower-is-replaced-late.md) | E | A hung leader with one near follower and one far is replaced after the published failover | an independent trial (V1) | fixed | `TestAHungLeaderWithANearFollowerAndAFarOneIsReplacedWithinTheFailover` |
 | [7012](7012-a-slow-disk-keeps-the-lead-after-a-planned-restart.md) | E | After a planned restart, a new leader with a slow disk keeps the lead for a minute | an independent trial (V2) | fixed | `TestALeaderWithASlowDiskHandsOverSoonAfterAPlannedRestart` |
@@ -1296,7 +1296,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7139](7139-a-bill-omits-a-payment-in-a-volume-that-is-away.md) | B | A bill shows too little while its payment is in a volume that is away | a review | **open** | `TestABillDoesNotShowTooLittleWhileItsPaymentIsInAVolumeThatIsAway` |
 | [7140](7140-a-local-networks-settings-race-with-its-files.md) | E | A local network's settings are changed while its files are being written | a review | fixed | `TestNothingFromBeforeARestoreIsUsedUntilItsPaymentsAreCounted` |
 | [7150](7150-a-payment-matches-a-thiefs-name.md) | C | After a theft, a payment that names its receiver is offered to an account with a name that the thief wrote | a review | fixed | `TestANamedPaymentWaitsWhileItsReceiversNameIsSuspended` |
-| [7160](7160-paid-past-an-expired-hop-turns-refunded.md) | B | A universal order that was told `paid` turns `refunded` after a restore, if a middle hop had expired | CI | **open** | `TestAPaidOrderWhoseMiddleHopExpiredIsNotRefundedAfterARestore` |
+| [7160](7160-paid-past-an-expired-hop-turns-refunded.md) | B | A universal order that was told `paid` turns `refunded` after a restore, if a middle hop had expired | CI | fixed | `TestAPaidOrderWhoseMiddleHopExpiredIsNotRefundedAfterARestore` |
 | [7200](7200-a-list-waits-for-a-lost-wake.md) | D | An Open Payments list now and then times out at a quiet wallet | a review | fixed | `TestAReadOfTheShelfIsSentThoughItsRoundBringsTheAnswerToAWrite` |
 | [7201](7201-a-put-back-payment-is-not-found.md) | A | After a restore from a backup older than its Open Payments, a wallet denies payments that were put back | a review | fixed | `TestPaymentsThatWerePutBackAreCountedThoughTheBackupIsOlderThanTheCount` |
 | [7202](7202-a-failed-write-leaves-a-notary-hanging.md) | D | A notary whose disk fails a write may hang where it should stop | a review | fixed | `TestAFailedWriteStopsTheNodeThoughItsStoreNeverCloses` |
@@ -1346,13 +1346,18 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7513](7513-locked-order-on-a-short-disk.md) | D | An order that has locked its hops at once hangs while its ledger is short of disk | an independent trial | fixed | `TestAnOrderWhoseLocksHaveLeftEndsOnAShortDiskAndNoOtherLocksAtOnce` |
 | [7550](7550-the-regulators-export-alters-party-data.md) | B | The regulator's export alters party data | an independent trial | fixed | `TestTheRegulatorsExportKeepsTheValuesOfPartyData` |
 | [7650](7650-a-reload-passes-with-a-revocation-unheard.md) | C | After a theft, `relay admin reload` exits 0 though the revocation has reached nobody | an independent trial | **open** | `TestAReloadDoesNotPassWhileARevocationHasReachedNobody` |
-| [7651](7651-timely-acceptances-are-refunded-untraced.md) | B | Some timely acceptances are refunded, for reasons that were not traced | an independent trial | **open** | `TestABurstOfAcceptancesASecondBeforeOneDeadlineIsPaid` |
+| [7651](7651-timely-acceptances-are-refunded-untraced.md) | B | A burst of timely acceptances waits in our own queues, and part of it is refunded | an independent trial | fixed | `TestABurstOfAcceptancesLeavesInTheRoundThatTakesIt` |
 | [7700](7700-a-dismissed-hop-of-a-lost-account-pays-twice.md) | A | A lost payment's key pays again if its account was lost too, and its break is dismissed | an independent trial | fixed | `TestADismissedHopOfALostAccountKeepsItsKeyFromPaying` |
-| [7701](7701-a-dismissed-open-payment-pays-twice.md) | A | An Open Payments payment whose break was dismissed is denied, and its repeat pays again | an independent trial | **open** | `TestALostPaymentWhoseBreakWasDismissedIsNotDenied` |
+| [7701](7701-a-dismissed-open-payment-pays-twice.md) | A | An Open Payments payment whose break was dismissed is denied, and its repeat pays again | an independent trial | fixed | `TestALostPaymentWhoseBreakWasDismissedIsNotDenied` |
 | [7702](7702-confirming-waits-for-old-volumes.md) | E | After a restore, no grant, key or bill can be confirmed while volumes from a pause in Open Payments are away | an independent trial | **open** | `TestConfirmingDoesNotWaitForVolumesThatAreOlderThanTheBackup` |
 | [7703](7703-a-backup-passes-without-the-evidence.md) | E | A backup passes though the store has lost a volume's evidence | an independent trial | **open** | `TestABackupDoesNotCountWhileAStoredVolumeLacksItsEvidence` |
 | [7720](7720-a-late-repeat-does-not-free-a-new-payout.md) | E | A lost payout that is repeated late does not free the new one whose money it took | an independent trial | **open** | `TestALostPayoutsRepeatFreesTheNewOneAfterARestart` |
 | [7721](7721-a-gateway-fails-on-tables-of-its-own-format.md) | D | A gateway never serves from tables that an earlier build made, though their format is its own | an independent trial | fixed | `TestAGatewayUsesOrRefusesTablesFromBeforeTheColumnPaid` |
-| [7722](7722-a-repeat-of-the-same-order-is-key-reused.md) | B | A repeat of the very same pooled order is refused as `key_reused` | an independent trial | **open** | `TestARepeatWhoseSendersDataHasChangedIsNotToldThatItsKeyIsReused` |
+| [7722](7722-a-repeat-of-the-same-order-is-key-reused.md) | B | A repeat of the very same pooled order is refused as `key_reused` | an independent trial | fixed | `TestARepeatWhoseSendersDataHasChangedIsNotToldThatItsKeyIsReused` |
+| [7820](7820-a-burst-outruns-a-wallet.md) | B | A wallet that is short of CPU is late with part of a large burst of acceptances | a review of the fix for 7651 | **open** | `TestAllThePaymentsInFlightCanBeAcceptedInTheirLastSecond` |
+| [7860](7860-the-lead-moves-twice-among-slow-disks.md) | E | When all of a ledger's disks stall by turns, its lead can move twice within a minute | CI | fixed | `TestAReplicaThatWinsInPlaceOfASlowLeadersHeirKeepsTheLeadAsThatWould` |
+| [7920](7920-a-loss-that-no-registrar-heard-of.md) | A | A ledger serves on from old disks if no notary heard of what they lack, and a repeated order can then pay twice | a review (K5, K12) | **open** | `TestALedgerWhoseDisksGoBackByUnderASecondServesNoOldBalance` |
+| [7921](7921-a-majority-that-restarts-waits-for-the-third.md) | A | Two sound replicas wait for an operator if one of them restarts before the third has been demoted | a review (K22) | **open** | `TestASoundMajorityServesUnattendedThoughTheThirdNeverReturnsFromAPowerCut` |
+| [7940](7940-an-untraced-payment-pays-again.md) | A | If the operator opens a ledger that lists an `untraced` payment, a repeat of that order pays again | a review (K5) | **open** | `TestAKeyPaysOnceThoughTheOperatorOpensWithAnUntracedPayment` |
 
 <!-- lab/bugs/list ends here. -->
