@@ -23,6 +23,8 @@ func init() {
 	wire.Register[Disclaim](164)
 	wire.Register[Signed](165)
 	wire.Register[Prove](166)
+	wire.Register[WantKept](168)
+	wire.Register[Kept](169)
 	wire.Register[WantSpare](175)
 }
 
@@ -31,6 +33,12 @@ const MaxStub = 900
 
 // Suspense names the operator's account from which breaks are settled.
 const Suspense = "suspense"
+
+// Float names the provider's own account. It is paid for a break whose payee has changed hands.
+const Float = "provider-float"
+
+// HolderChanged is the cause of such a break, or of one whose payer has.
+const HolderChanged Refusal = "holder_changed"
 
 // Reconcile asks a connector to check its hops against a restored ledger. The leader
 // sends it to every connector in the directory, again and again until that has finished.
@@ -45,10 +53,12 @@ type Reconcile struct {
 	Round uint64
 	Open  bool // The ledger takes new payments again.
 	Heard bool // Every connector has reported, if only provisionally, or is waived.
+	// Stubs asks another ledger's wallet for something else: to Replay each payment that its customers have had from this ledger, in place of a connector that stays away.
+	Stubs bool
 }
 
 func (m *Reconcile) Code(c *wire.Coder) {
-	c.Fields(&m.Era, &m.Since, &m.Kept, &m.Began, &m.Round, &m.Open, &m.Heard)
+	c.Fields(&m.Era, &m.Since, &m.Kept, &m.Began, &m.Round, &m.Open, &m.Heard, &m.Stubs)
 }
 
 // LeftInDoubt reports whether an escrow's refund may be due to the loss of a later hop, and of the receiver's signature with it.
@@ -64,6 +74,7 @@ type Reconciled struct {
 	Round     uint64 // Of the Reconcile on which it began to look.
 	Finished  bool   // None of those payments is still under way.
 	// Provisional asks the ledger to stay shut until the connector has looked again, which it does once all are Heard.
+	// From another ledger's wallet, it says only that the Stubs are replayed.
 	Provisional bool
 }
 
@@ -79,10 +90,12 @@ type ReadHops struct {
 	From    uint64 // The cursor to start beyond. Held ones come oldest first, and settled ones latest first, from Present.
 	// Since is as in History. With an Escrow it is the payment's deadline, as in Find.
 	Since Instant
+	// Dismissed, with an Escrow, asks instead for the account's proven hops whose breaks were dismissed, and that keep their key for good.
+	Dismissed bool
 }
 
 func (m *ReadHops) Code(c *wire.Coder) {
-	c.Fields(&m.Account, wire.Optional(&m.Escrow), &m.Held, &m.From, &m.Since)
+	c.Fields(&m.Account, wire.Optional(&m.Escrow), &m.Held, &m.From, &m.Since, &m.Dismissed)
 }
 
 // Hops are escrows with all their evidence: routes, proofs, and the notes of those that the account paid.
@@ -135,7 +148,7 @@ func (m *Reinstate) Code(c *wire.Coder) {
 }
 
 // Replay takes a payment's stub from a connector back to its origin, which reinstates the first hop if that is lost,
-// and claims any universal hops that are still held.
+// and claims any universal hops that are still held. A receiver's wallet may send one too, with a proof.
 type Replay struct {
 	Tag     uint64
 	Terms   Terms
@@ -146,19 +159,22 @@ type Replay struct {
 	First *Slot
 	// Refunded says that the connector's hop was. The origin then ends the order again if its ledger has lost it, so that a repeat is not paid.
 	Refunded bool
+	// Prices asks the origin only for the connector's own that are in the stub.
+	Prices bool
 }
 
 func (m *Replay) Code(c *wire.Coder) {
-	c.Fields(&m.Tag, &m.Terms, &m.Stub, wire.Optional(&m.Proof), wire.Optional(&m.Charter), wire.Optional(&m.First), &m.Refunded)
+	c.Fields(&m.Tag, &m.Terms, &m.Stub, wire.Optional(&m.Proof), wire.Optional(&m.Charter), wire.Optional(&m.First), &m.Refunded, &m.Prices)
 }
 
 // Replayed says that the origin has done all that it can about a Replay, and that its ledger has committed that.
 type Replayed struct {
 	Tag    uint64
 	Unread bool // It could not open the stub.
+	Prices []TaggedPrice
 }
 
-func (m *Replayed) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Unread) }
+func (m *Replayed) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Unread, wire.List(&m.Prices)) }
 
 // Stuck tells an origin that a connector holds a universal escrow whose onward slot is closed, but may hide a lost hop.
 type Stuck struct {
@@ -182,6 +198,7 @@ func (m *Disclaim) Code(c *wire.Coder) { c.Fields(&m.Ledger, &m.Escrow, &m.Payme
 const MaxSigned = 256
 
 // Signed goes from a receiver's wallet to the origin of universal payments that have executed on its ledger.
+// If that is silent, it goes to connectors too, without the ledger's word.
 type Signed struct {
 	Payments []PaymentSignature
 	// Spare asks the origin only to keep them, in case it loses the wallet. Otherwise the wallet has lost its ledger.
@@ -195,6 +212,17 @@ func (m *Signed) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments), &m.Spare
 type WantSpare struct{ Payment PaymentID }
 
 func (m *WantSpare) Code(c *wire.Coder) { c.Fields(&m.Payment) }
+
+// WantKept goes from a receiver's wallet to the origin of up to MaxSigned universal payments that have executed on its ledger.
+// It tells its customers once it has the answer.
+type WantKept struct{ Payments []PaymentID }
+
+func (m *WantKept) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments)) }
+
+// Kept is that answer: the origin's ledger no longer holds these payments' first hops, and its own disk has synced what it saw of them.
+type Kept struct{ Payments []PaymentID }
+
+func (m *Kept) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments)) }
 
 // A PaymentSignature is a universal payment's acceptance, with the last ledger's word that its hop has executed.
 type PaymentSignature struct {
@@ -343,8 +371,9 @@ type Breaks struct {
 	Unchecked   []string // The wallets that may yet list an Undelivered break.
 	Away        []string // Those of Unfinished without which the ledger opened, and that have still not reported. The ledger's own wallet counts as one.
 	Waived      []string // Those of Unfinished for which the operator no longer waits, whether or not they have reported.
+	Stubs       []string // The wallets for which a waiver of unknown keys still waits.
 }
 
 func (m *Breaks) Code(c *wire.Coder) {
-	c.Fields(&m.Era, &m.Kept, &m.Began, &m.Open, &m.Awaited, &m.Unfinished, wire.List(&m.Breaks), &m.More, &m.Unchecked, &m.Away, &m.Waived)
+	c.Fields(&m.Era, &m.Kept, &m.Began, &m.Open, &m.Awaited, &m.Unfinished, wire.List(&m.Breaks), &m.More, &m.Unchecked, &m.Away, &m.Waived, &m.Stubs)
 }

@@ -58,8 +58,10 @@ type Connector struct {
 	settings   *config.ConnectorSettings
 	prices     prices.Desk
 	watchers   map[string]bool
-	complained protocol.Instant // When we last told them of a crowded machine.
-	pledged    *protocol.Pledge // The latest that all of those have.
+	complained protocol.Instant    // When we last told them of a crowded machine.
+	complaint  node.Crowding       // What it then said.
+	pledged    *protocol.Pledge    // The latest that all of those have.
+	tagged     *protocol.PriceTags // Likewise.
 	charters   protocol.Chartered
 	retrusted  bool       // Our trust has changed, and no longer accepts some of those.
 	forged     flow.Limit // Of each wallet's or ledger's forged charters.
@@ -79,6 +81,7 @@ type Connector struct {
 	forwards  map[protocol.Hash]*forward // By the key of the onward slot.
 	searches  node.Delays[*search]
 	doubts    doubts
+	spares    spares
 	consents  consents.Giver
 	room      room // For the payments that we have admitted, until their incoming escrows settle.
 
@@ -141,7 +144,8 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 func (c *Connector) hearWallet(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case *protocol.WatchListing:
-		c.watchers[from] = true
+		c.renewTags() // For the others, so that this one is not told twice.
+		c.watchers[from], c.tagged = true, c.prices.Tags(now)
 		c.tellPrices(from)
 		c.subscribe(from)
 		c.lines.meet(from, &c.out)
@@ -163,6 +167,8 @@ func (c *Connector) hearWallet(now protocol.Instant, from string, input any) {
 	case *protocol.Lock:
 		c.lines.hear(now, from, &c.out)
 		c.lock(from, m)
+	case *protocol.Signed:
+		c.spares.take(from, m)
 	case *protocol.Remind:
 		c.consents.Remind(from, m.Payment)
 	case *protocol.Release:
@@ -186,10 +192,12 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.promptLedgers()
 	c.carryVerdicts()
 	c.reviewUnclaimed()
+	c.useSpares()
 	c.reconciler.Ready(now)
 	c.announceRoom()
 	c.consents.Send(&c.out)
 	c.renewPledge()
+	c.renewTags()
 	c.prices.Save(now, &c.out)
 	c.out.WakeAt(c.prices.KeepTraces(now))
 	c.saveRecords()

@@ -6,7 +6,9 @@ import (
 
 	"example.com/relay/internal/ledger/native/book"
 	"example.com/relay/internal/ledger/replication/raftlog"
+	"example.com/relay/internal/ledger/replication/roster"
 	"example.com/relay/internal/ledger/server/intake"
+	"example.com/relay/internal/node/warm"
 	"example.com/relay/protocol"
 )
 
@@ -22,6 +24,8 @@ const (
 	// Full entries need not wait for a slow sync, which would bound the ledger's rate. Those are fullGap apart, and stop when mostAhead are unapplied.
 	fullGap   = 8 * time.Millisecond
 	mostAhead = 8
+	// A commit takes two syncs, so that is too few for a hub once a sync takes 100 ms. Where no claim could come to wait behind them, there may be mostUnclaimed.
+	mostUnclaimed = 24
 )
 
 type proposal struct {
@@ -29,6 +33,7 @@ type proposal struct {
 	began    protocol.Instant // By our own clock.
 	entry    *book.Entry      // Without its commands.
 	commands []*intake.Command
+	filled   int64 // The portion, if it was full and had no claim to make.
 }
 
 func (l *leader) entryGap() time.Duration { return max(entryGap, roundsPerEntry*l.strain.Period()) }
@@ -54,7 +59,7 @@ func (l *leader) mayPropose(now protocol.Instant) bool {
 }
 
 func (l *leader) mayRunAhead(now protocol.Instant) bool {
-	if !l.intake.Full() || len(l.proposals) >= l.portion.of(mostAhead) {
+	if !l.intake.Full() || len(l.proposals) >= l.portion.of(l.mayBeAhead()) {
 		return false
 	}
 	at := min(l.entered, now).Add(fullGap)
@@ -64,11 +69,20 @@ func (l *leader) mayRunAhead(now protocol.Instant) bool {
 	return at <= now
 }
 
+// mayBeAhead is how many entries may be unapplied. A claim follows its escrow's entry, so those before that never delay it.
+func (l *leader) mayBeAhead() int {
+	if l.book.HoldsOnlyAtomic() && !l.intake.Pressed() && len(l.proposals) > 0 && l.claimableAt < l.proposals[0].index {
+		return mostUnclaimed
+	}
+	return mostAhead
+}
+
 // propose puts the next commands in one entry.
 func (l *leader) propose(now, logTime protocol.Instant) {
 	if l.intake.Len() == 0 || !l.mayPropose(now) {
 		return
 	}
+	full := l.intake.Full() && !l.intake.Pressed() // Claims keep no beat in any case, and are quicker in small entries.
 	commands, answered := l.intake.Verify(now, l.checker, l.directory, l.intake.Take())
 	l.answer(answered)
 	if len(commands) == 0 {
@@ -76,15 +90,24 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 		return
 	}
 	e, level := l.newEntry(logTime), l.spaceLevel()
-	e.Wallet, e.Mark = l.walletToName(), l.nextMark()
+	e.Wallet, e.Mark, l.writer.Short = l.walletToName(), l.nextMark(), l.group.Revision() >= roster.KeptLog
 	for i, c := range commands {
 		book.Expect(&commands[min(i+2, len(commands)-1)].Command, &commands[min(i+4, len(commands)-1)].Command)
 		c.TurnedAway = c.Repeat() || !l.hasSpaceFor(c, l.levelFor(c, level))
-		if !c.TurnedAway {
-			l.writer.Add(&c.Command)
+		if c.TurnedAway {
+			continue
 		}
+		if p, ok := c.Body.(*protocol.Prepare); ok && p.Terms.Mode == protocol.Universal {
+			l.claimableAt = l.log.End().Index + 1
+		}
+		if l.writer.Short && !c.Again {
+			l.book.Cite(&c.Command)
+		}
+		l.writer.Add(&c.Command)
 	}
-	l.enter(now, e, commands)
+	if l.enter(now, e, commands); full {
+		l.proposals[len(l.proposals)-1].filled = l.portion.size()
+	}
 	l.mayRunAhead(now) // For its wake-up.
 }
 
@@ -106,13 +129,32 @@ func (l *leader) apply(at raftlog.Position, data []byte) bool {
 	if !onlyRows(p.commands) {
 		l.lister.Committed(l.clock, l.clock.Sub(p.began), l.beat.Every, l.commands >= starvedCommands)
 	}
+	l.portion.committed(p.began, p.filled)
 	l.book.Enter(p.entry)
-	for _, c := range p.commands {
+	for i, c := range p.commands {
+		if i%book.Foresight == 0 {
+			l.foresee(p.commands[i:min(i+book.Foresight, len(p.commands))])
+		}
 		l.finish(c, l.carryOut(c))
 	}
 	l.callers.Applying(nil, 0)
 	l.book.Leave(at.Index, p.entry, data)
 	return true
+}
+
+// foresee comes just before some commands are carried out. Each pass needs what the last has fetched.
+func (l *leader) foresee(commands []*intake.Command) {
+	for _, c := range commands {
+		warm.Value(c)
+	}
+	for _, c := range commands {
+		if m, ok := c.Body.(*protocol.Prepare); ok {
+			warm.Value(m)
+		}
+	}
+	for _, c := range commands {
+		l.book.Foresee(&c.Command)
+	}
 }
 
 // carryOut lets a command's tag name only the escrow that it makes. One that it finds in its slot may be of another payment.
@@ -142,8 +184,9 @@ func (l *leader) newEntry(logTime protocol.Instant) *book.Entry {
 // enter proposes an entry, which has those of some commands that are not turned away, and returns its index.
 func (l *leader) enter(now protocol.Instant, e *book.Entry, commands []*intake.Command) uint64 {
 	index := l.group.Propose(l.writer.Finish(*e))
-	l.proposals = append(l.proposals, proposal{index, now, e, commands})
+	l.proposals = append(l.proposals, proposal{index: index, began: now, entry: e, commands: commands})
 	l.paced, l.entered, l.commands = l.paced.Add(l.entryGap()), now, l.commands+len(commands)
+	l.overdue = false
 	return index
 }
 

@@ -38,6 +38,8 @@ type leader struct {
 	entered   protocol.Instant // When the last was made.
 	writer    book.Writer
 
+	claimableAt uint64 // The index of the last entry with a universal escrow.
+
 	concludeAt int // The tick before which it proposes no further Conclude.
 
 	beating
@@ -49,6 +51,9 @@ type leader struct {
 	witnesses witnesses
 	lastSpace lastSpace
 	keySearch keySearch
+
+	lodgings  map[string]*lodging // By registrar.
+	lodgeTick int                 // When the next head is due.
 
 	absent map[string]int // The tick at which the link ended with each connector that has an account.
 }
@@ -65,12 +70,15 @@ func newLeader(r *Replica) *leader {
 	})
 	l.callers.Reload(r.directory, r.key)
 	l.heads.told, l.witnesses = map[string]uint64{}, l.newWitnesses()
+	l.lodgings = map[string]*lodging{}
+	l.askRegistrars()
 	r.book.ClearMarks()
 	l.intake, l.checker = intake.New(r.book, r.group, r.chunk), proofs.New(r.book)
 	l.intake.Undatable = l.between
 	l.lookups.room.Size = intake.LaneRoom
 	l.asker = questions.New(r.book, &r.out, &r.shortages, r.directory, l.term)
 	l.verdicts = verdicts.NewDesk(r.book, l.checker, l.intake, l.asker, r.directory)
+	l.verdicts.Queued = func(deadline protocol.Instant) { l.awaitEntry(&l.settlements, deadline) }
 	l.lister = listing.New(r.clock, r.key, protocol.Digest("ledger echoes", &r.seed, &l.term), &r.out)
 	for _, charter := range r.book.Charters() {
 		l.lister.Meet(r.clock, r.directory, charter.Committee.Identities())
@@ -100,6 +108,9 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.review()
 		l.setBeat()
 		l.lister.Reload(l.key)
+	}
+	if l.stepRegistrars(from, input) {
+		return
 	}
 	member := l.directory.Member(from)
 	if member == nil || member.Role == config.Replica { // Another ledger would have a turn for each of its replicas.
@@ -162,6 +173,9 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History, *protocol.Executions, *protocol.GetTenure, *protocol.List,
 			*protocol.ReadHops, *protocol.GetBreaks, *protocol.ListAccounts:
 			l.queueRead(c, m)
+		case *protocol.Prepare:
+			l.awaitEntry(&l.escrows, m.Body.(*protocol.Prepare).Terms.Deadline)
+			l.takeCommand(c, m)
 		default:
 			l.takeCommand(c, m)
 		}
@@ -219,6 +233,7 @@ func (l *leader) ready(now protocol.Instant) {
 	if !l.judgeHeads(now) {
 		return
 	}
+	l.lodge()
 	l.searchForLostKeys(now)
 	l.noteBreak(now, logTime)
 	l.serveLookups()

@@ -159,14 +159,14 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 			return nil, refusal
 		}
 		e := in.one(l.book.LatestKept(m))
-		if m.Sure && (e == nil && l.book.Window().Shut() || (l.book.Breaks().Blocks(m.Payer, m.Key) || l.doubtsKey(m.Time) && (e == nil || e.State == protocol.Refunded)) && (e == nil || e.State != protocol.Executed)) {
+		if m.Sure && (e == nil && l.book.Window().Shut() || (l.book.Breaks().Blocks(m.Payer, m.Key) || l.doubtsSlot(protocol.Slot{Payer: m.Payer, Key: m.Key, Time: m.Time}) && (e == nil || e.State == protocol.Refunded)) && (e == nil || e.State != protocol.Executed)) {
 			return nil, protocol.Unavailable
 		}
 		if e != nil {
 			*work += e.Attempt
 			return new(c.View(e, l.book)), protocol.OK
 		}
-		if m.Sure && m.Time == 0 && l.undatedKeys() != protocol.OK {
+		if m.Sure && m.Time == 0 && l.undatedKeys() != protocol.OK && !l.book.Newcomer(m.Payer) {
 			return nil, l.undatedKeys() // An earlier release may have lost its key.
 		}
 		if !m.Sure && l.book.Floor().Passed(m.Time) {
@@ -174,7 +174,7 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 		}
 		return nil, protocol.NotFound
 	case *protocol.Probe:
-		s := sight(l.book, m, in.one(l.book.Kept(m.Escrow, false)), now)
+		s := sight(l.book, c.Name, m, in.one(l.book.Kept(m.Escrow, false)), now)
 		s.Since = max(l.service.since, l.book.Window().Opened) // A shut ledger takes no hops.
 		if l.book.Window().Shut() {
 			s.Since = now
@@ -221,7 +221,7 @@ func (l *leader) read(c *caller, request wire.Value, in source, now protocol.Ins
 	return nil, protocol.Malformed
 }
 
-func sight(b *book.Book, m *protocol.Probe, e *protocol.Escrow, now protocol.Instant) *protocol.Sighting {
+func sight(b *book.Book, asker string, m *protocol.Probe, e *protocol.Escrow, now protocol.Instant) *protocol.Sighting {
 	inDoubt := e == nil && b.Window().Covers(&protocol.Terms{Deadline: m.Deadline}) || e != nil && b.Window().Doubts(e, m.Payment)
 	if e == nil || e.Terms.Mode == protocol.Plain || e.Terms.ID() != m.Payment {
 		if b.Barred(m.Payment) {
@@ -235,6 +235,8 @@ func sight(b *book.Book, m *protocol.Probe, e *protocol.Escrow, now protocol.Ins
 	}
 	if e.State != protocol.Executed {
 		s.Route = e.Route.Digest()
+	} else if e.Terms.Mode == protocol.Universal && len(e.Route.Letters) == 1 && e.Route.Origin == asker && e.Acceptance != nil && e.SettledAt < e.Expiry {
+		s.Signature = new(e.Acceptance.Signature)
 	}
 	return s
 }

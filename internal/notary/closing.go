@@ -1,9 +1,11 @@
 package notary
 
 import (
+	"encoding/binary"
 	"errors"
 	"time"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/closings"
 	"example.com/relay/internal/notary/closings/closing"
 	"example.com/relay/internal/notary/committee/archive"
@@ -33,21 +35,25 @@ const (
 
 // closer is the part of a seat that closes its past.
 type closer struct {
-	stance     tally.Stance
-	planned    closing.Span     // The span that it last looked over.
-	followed   bool             // The keeper knows of the committee.
-	working    bool             // A job is under way.
-	retry      protocol.Instant // When one that has failed may be run again.
-	draft      *closing.Draft
-	drawnFloor uint64 // The floor that the draft will allow.
-	signatures votes  // The latest from each member, not yet checked.
+	stance      tally.Stance
+	planned     closing.Span     // The span that it last looked over.
+	followed    bool             // The keeper knows of the committee.
+	working     bool             // A job is under way.
+	retry       protocol.Instant // When one that has failed may be run again.
+	drawing     *stroll          // Of the latest draft.
+	soughtUntil protocol.Instant // The latest closed deadline that a caller has asked about.
+	draft       *closing.Draft
+	drawnFloor  uint64 // The floor that the draft will allow.
+	signatures  votes  // The latest from each member, not yet checked.
 }
 
-// closable is how far the member would let the log close, by its own clock.
+// closable is how far the member would let the log close, by its own clock. Each committee's periods have a phase of their own: to draw a
+// closing takes a core for a second, and a machine may have members of several.
 func (s *seat) closable() protocol.Instant {
 	period := min(s.config.KeepsFor()/4, closeEvery)
 	past := s.now.Add(-max(period, leastLag))
-	return archive.Edge(past - past%protocol.Instant(period.Microseconds()))
+	phase := protocol.Instant(binary.BigEndian.Uint32(s.id[:]))
+	return archive.Edge(past - (past+phase)%protocol.Instant(period.Microseconds()))
 }
 
 // closePast is a chore.
@@ -108,6 +114,8 @@ func (s *seat) beside(work func() func()) {
 	s.working = true
 	disk := s.disk
 	s.out.Do(func() (any, error) {
+		node.BorrowThread()
+		defer node.ReturnThread()
 		then := work()
 		return closings.Done(func() { s.working = false; then() }), disk.Err()
 	})
@@ -140,12 +148,16 @@ func (s *seat) drawClosing() {
 	if !s.desk.MayEndorse(count.ClosedOn) {
 		return
 	}
+	span := closing.Span{From: count.From, Until: count.Closed}
+	drawing := &stroll{lasts: strollTime(span, s.closable()), stopped: s.stopped}
+	drawing.hurried.Store(s.soughtUntil > span.From)
+	s.drawing, pages = drawing, pages.Resting(drawing.read)
 	s.beside(func() func() {
-		span, last := closing.Span{From: count.From, Until: count.Closed}, pages.Load(count.ClosedOn)
+		last := pages.Load(count.ClosedOn)
 		var draft *closing.Draft
 		var err error = archive.MissingPage(count.ClosedOn)
 		if last != nil {
-			draft, err = closing.Draw(&charter, span, last.Height, last.History, pages.Executed(span, count.Floor, count.ClosedOn, closingVerdicts))
+			draft, err = closing.Draw(&charter, span, last.Height, last.History, pages.Executed(span, count.Floor, count.ClosedOn, closingVerdicts), drawing.drawn)
 		}
 		if page, failed := errors.AsType[archive.MissingPage](err); failed {
 			return func() { s.missing(uint64(page)); s.retry = s.clock.Add(time.Second) }
@@ -192,6 +204,9 @@ func (s *seat) askClosing(caller string, terms *protocol.Terms) {
 	// A member that has no log may have closings beyond its count.
 	if at := s.position(); s.keeper != nil && (terms.Deadline <= at.Closed || s.stranded()) {
 		s.keeper.Ask(caller, terms, terms.Deadline <= at.Sealed)
+		if s.soughtUntil = max(s.soughtUntil, terms.Deadline); s.drawing != nil && terms.Deadline > at.Sealed {
+			s.drawing.hurried.Store(true)
+		}
 	}
 }
 

@@ -86,11 +86,16 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 		*lost.Judge
 	}{w.sender, w.sender.Restores})
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox, w.rows)
+	w.arrivals.Send, w.arrivals.EachHeldSince = w.out.Send, w.receiver.EachHeldSince
 	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Slots.Details
 	w.market.Payee, w.market.Payer = w.sender.ExpectToPay, postbox.Expect
 	w.equip(c)
-	w.sender.Originals, w.sender.Claim = w.receiver.Received, w.claimFor
-	w.sender.PaidMeanwhile = func(e *protocol.Escrow) { w.replays.Signatures.Note(w.home.Client, e, e.Terms.ID()) }
+	w.sender.Originals, w.sender.Claim, w.sender.PaidOut = w.receiver.Received, w.claimFor, w.replays.PaidOut
+	w.sender.WhenSynced = w.replays.Signatures.WhenSynced
+	w.sender.EndedMeanwhile = func(e *protocol.Escrow) {
+		w.replays.Signatures.Note(w.home.Client, e, e.Terms.ID())
+		w.replays.NoteEnd(e)
+	}
 	w.setTime(now)
 	return w, nil
 }
@@ -133,6 +138,8 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		m(w)
 	case node.Crowding:
 		w.market.Machine = m
+	case node.Leisure:
+		w.receiver.Leisure(m)
 	case node.Strain:
 		w.receiver.Strain(m)
 		w.market.Strain(m)
@@ -154,9 +161,13 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 			w.asked(w.config.Network.Member(from).Ledger, m)
 		}
 	case *protocol.Replay:
-		if w.config.Network.Is(from, config.Connector) {
+		if m.Prices && w.config.Network.Is(from, config.Connector) {
+			w.out.Send(from, &protocol.Replayed{Tag: m.Tag, Prices: w.sender.Restores.Prices(from, &m.Terms, m.Stub)})
+		} else if paid := m.Proof != nil && !m.Refunded && m.First == nil; w.config.Network.Is(from, config.Connector) || paid && w.config.Network.Is(from, config.Wallet) {
 			w.replays.Take(now, from, m)
 		}
+	case *protocol.Replayed:
+		w.arrivals.Replayed(from, m)
 	case *protocol.Reply, *protocol.Changes:
 		w.heard++
 	case *protocol.Signed:
@@ -200,6 +211,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.receiver.Serving(w.TakesAnswers())
 	w.keepMarks()
 	w.replays.Signatures.Ready(now, &w.out)
+	w.replays.Refunds.Ready(now, &w.out)
 	w.rows.Ready()
 	w.watchWhenDue(now)
 	w.sender.Serving(w.Serving())
@@ -286,5 +298,5 @@ func (w *Wallet) TakesAnswers() bool {
 func (w *Wallet) Quiesce() bool {
 	w.stopping = true
 	w.receiver.Serving(false)
-	return w.sender.Idle() && w.home.Pending() == 0 && w.receiver.Idle() && !w.replays.Signatures.Behind()
+	return w.sender.Idle() && w.home.Pending() == 0 && w.receiver.Idle() && !w.replays.Signatures.Behind() && !w.replays.Refunds.Behind()
 }

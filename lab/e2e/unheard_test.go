@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -12,11 +14,13 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/testkit/slow"
+	"example.com/relay/protocol"
 )
 
 // The notaries are back long before the deadline, and the receiver's wallet is not.
 func TestAnAcceptanceIsNotConfirmedWhileItWaitsForItsLinks(test *testing.T) {
-	bugs.Open(test, 5031, bugs.Always)
+	slow.Test(test)
 	t := newLonePair(test, func(lonePair) {})
 	receiver, err := t.net.Client("B")
 	t.check(err)
@@ -29,14 +33,23 @@ func TestAnAcceptanceIsNotConfirmedWhileItWaitsForItsLinks(test *testing.T) {
 	for _, name := range notaries {
 		t.net.Kill(name)
 	}
-	if receiver.Accept(t.Context(), offers[0].ID) != nil {
-		return
+	patient, stop := context.WithTimeout(t.Context(), 3*time.Second) // The call waits for the notaries.
+	defer stop()
+	confirmed := receiver.Accept(patient, offers[0].ID) == nil
+	if confirmed {
+		t.net.Kill("B/wallet")
 	}
-	t.net.Kill("B/wallet")
 	for _, name := range notaries {
 		t.check(t.net.Start(name))
 	}
 	t.run("relay admin wait relay-net/nodes/N?/node.toml")
+	if !confirmed {
+		// The wallet has gone on sending it, so the offer may have ended.
+		if refusal, _ := errors.AsType[*client.Error](receiver.Accept(t.Context(), offers[0].ID)); refusal != nil && refusal.Code != string(protocol.NotFound) {
+			t.Fatal(refusal)
+		}
+		t.net.Kill("B/wallet")
+	}
 	left := time.Until(order.Deadline).Round(time.Second)
 	if p, err := t.sender.Wait(t.Context(), order.Sender, order.Key); err != nil || p.State != client.Paid {
 		t.Errorf("its acceptance was confirmed, the notaries were back with %v left, and it is %s (%v)", left, p.State, err)

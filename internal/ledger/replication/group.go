@@ -55,6 +55,10 @@ type Options struct {
 	Started protocol.Instant
 	// DoubtListing says why a listing with no other voter may be out of date, or is nil. Call Reconsider when that may have changed.
 	DoubtListing func() error
+	// WeighVouch says whether a log that ends at some index has all that is known outside the ledger. Call Reconsider likewise.
+	WeighVouch func(end uint64) Weight
+	// Registrars returns those for a new proviso, or none.
+	Registrars func() (names []string, quorum int)
 
 	Block     superblock.Block
 	SaveBlock func(*superblock.Block) error // It runs in a job.
@@ -95,6 +99,9 @@ type Group struct {
 
 	// Beat is the time that a leader leaves between its entries, if it keeps to one.
 	Beat time.Duration
+	// Witnessed says that members outside the ledger have been heard on whether it has gone back, since all its replicas last started.
+	// A leader's core sets it, and it spreads among the replicas.
+	Witnessed bool
 
 	raft *raft.RawNode // Nil while catching up.
 	election
@@ -112,7 +119,10 @@ type Group struct {
 	blockDirty bool
 	view       roster.View
 	flow       flowing
-	overruled  bool // The operator has vouched for a disk that only demoted replicas can make a majority with.
+	overruled  bool     // Only demoted replicas can make a majority with this one, and the operator or the registrars have let it count them.
+	without    []string // If it was the registrars: the voters that were silent.
+	enquiry    enquiry
+	trial      trial
 
 	survey       *survey // Nil once the restart rule is satisfied.
 	waking       *waking // Nil unless the process was paused, and may have been replaced.
@@ -237,8 +247,11 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 		g.tickCopies()
 		g.tickHandover()
 		g.tickLaggard()
+		g.recallIfStranded()
 		g.tickRoster()
 		g.tickWitness()
+	case *protocol.Attested:
+		g.hearRegistrar(from, m)
 	case node.Crowding:
 		g.crowding = m
 	case node.Strain:
@@ -396,7 +409,7 @@ func (g *Group) Saving() bool { return g.owed || g.saving }
 // spill writes the history as it comes. The log that comes during a checkpoint is written twice, and commits wait for that. So if a
 // checkpoint had all the history to write, a disk that fell behind would be given more to do. It reports whether only a checkpoint can go on.
 func (g *Group) spill() (stuck bool) {
-	if g.unsaved-g.spilled < g.CheckpointBytes/2 {
+	if g.unsaved-g.spilled < g.thrift()*g.CheckpointBytes/2 {
 		return false
 	}
 	g.spilled = g.unsaved
@@ -419,7 +432,7 @@ func (g *Group) checkpoint() {
 	// A checkpoint saves the payments under way, and rewrites the log that follows it. When the rate is
 	// high or commits are slow that is much, and checkpoints must be rarer for the cost to stay in proportion.
 	passing, room := g.Machine.Passing()
-	enough := min(logPerWaste*(g.rewritten+passing), room, g.MostUnsaved)
+	enough := min(logPerWaste*(g.rewritten+g.thrift()*passing), room, g.MostUnsaved)
 	// Replicas apply the same log. With one threshold they would all be slow at once, and so would every commit.
 	place, _ := slices.BinarySearch(g.Listed.All, g.Self)
 	enough = max(g.CheckpointBytes, enough-enough/4*place/len(g.Listed.All))

@@ -52,6 +52,8 @@ type laggard struct {
 	inquiryTick, excuseTick int // When each ends.
 	// Until heirTick a replica that was handed the lead by a slow one, or tried to hand it on, keeps it whatever its disk does, since all disks may be slow by turns.
 	heirTick int
+	// succeeding says that the election under way is for a slow leader's place. Its heir may be too slow to win it, and whoever does is then the heir.
+	succeeding bool
 }
 
 // A pulse is what a peer's last answer showed.
@@ -132,6 +134,9 @@ func (g *Group) tickLaggard() {
 		g.wasted, g.usualCommit, g.syncAt, g.awaited = 0, 0, 0, 0
 		return
 	}
+	if g.succeeding {
+		g.heirTick, g.succeeding = g.ticks+excuseTicks, false
+	}
 	if late > paceMargin || g.outdone() || g.outrunFor(doubtTicks) {
 		g.inquiryTick = g.ticks + inquiryTicks
 	}
@@ -153,9 +158,9 @@ func (g *Group) tickLaggard() {
 	}
 }
 
-// machine is how crowded a leader's is. While the network settles under a new load, that is not known.
+// machine is how crowded a leader's is. While the network settles under a new load, that is not known, unless the load cannot explain it.
 func (g *Group) machine() node.Crowding {
-	if loaded := g.ticks - g.unloadedTick; loaded > 0 && loaded < int(node.Settling/TickEvery) {
+	if loaded := g.ticks - g.unloadedTick; loaded > 0 && loaded < int(node.Settling/TickEvery) && g.crowding < node.Robbed {
 		return 0
 	}
 	return g.crowding

@@ -71,7 +71,9 @@ func (g *Group) join(leaderless bool) {
 // leave stops taking part in raft.
 func (g *Group) leave() {
 	g.drainRaft()
-	g.raft, g.leading = nil, false
+	if g.raft, g.leading = nil, false; g.without != nil {
+		g.obeyRoster()
+	}
 }
 
 // Propose appends a copy of an entry to the leader's log, and returns its index.
@@ -157,12 +159,15 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 	m.Incarnations, m.Roster = g.block.Incarnations, g.view.Settled.At
 	if kind != pb.MsgApp && kind != pb.MsgAppResp {
 		m.Stays = g.block.Stays
+		m.Witnessed = g.Witnessed && g.ticks-g.ledByTick < demoteTicks // Or the others may have gone on, and back, without it.
 	}
 	switch end := g.Log.End(); {
 	case kind == pb.MsgHeartbeat:
 		m.Clock, m.Demoted = g.read(g.agreed, g.now), !to.fed && !g.view.Counts(to.id)
 	case kind == pb.MsgTimeoutNow:
 		m.Reject = g.outpaced
+	case kind == pb.MsgVote:
+		m.Reject = g.succeeding
 	case kind == pb.MsgAppResp && !m.Reject && end.Term == m.Term:
 		// Only this leader made that entry, so the whole log is its own. It need not send again what was copied.
 		m.At.Index = max(m.At.Index, end.Index)
@@ -231,6 +236,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	from.spokeTick, from.spokeAs, from.lost = g.ticks, roster.Number(m.Incarnations, from.id), false
 	g.raisePeers(m.Incarnations)
 	g.hearStays(m.Stays)
+	g.Witnessed = g.Witnessed || m.Witnessed
 	g.hearRoster(m.Roster)
 	g.hearClock(from, m)
 	if raft.IsResponseMsg(m.kind()) && !from.fed && !g.counts(from.id) {
@@ -276,16 +282,17 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	case kind == pb.MsgTimeoutNow && !g.mayStand():
 		return
 	case kind == pb.MsgTimeoutNow && m.Reject:
-		g.heirTick = g.ticks + excuseTicks
+		g.heirTick, g.succeeding = g.ticks+excuseTicks, true
 	case kind == pb.MsgPreVote && !g.hearPreVote(from, m), kind == pb.MsgPreVoteResp && !m.Reject && !g.asking:
 		return
 	case kind == pb.MsgAppResp && g.leading && !m.Reject && m.At.Index > g.commit:
 		from.counted = m.At.Index
 	case kind == pb.MsgVote:
+		g.succeeding = g.succeeding || m.Reject && current
 		g.hearVote(from, m)
 	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && current:
 		g.hearLeader(from)
-		g.toldDemoted = m.Demoted
+		g.toldDemoted, g.succeeding = m.Demoted, false
 	}
 	_ = g.raft.Step(m.toRaft(from.id, g.id)) // It refuses only what plausible has.
 	g.drainRaft()

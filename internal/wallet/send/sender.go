@@ -38,8 +38,12 @@ type Sender struct {
 	Originals func(account string, id protocol.PaymentID, since protocol.Instant, done func(customer.Received, protocol.Refusal))
 	// Claim, if set, claims the hops of some attempts with signatures from their receivers' wallet.
 	Claim func(receiver string, signed []protocol.PaymentSignature)
-	// PaidMeanwhile, if set, is given each executed escrow that a sweep reads. The stream may never have shown it.
-	PaidMeanwhile func(*protocol.Escrow)
+	// PaidOut must be set if Claim is. It does the same with a signature from an attempt's last ledger.
+	PaidOut func(receiver string, first *protocol.Prepare, hops []protocol.Hop, signature protocol.Signature)
+	// WhenSynced, which must be set, calls done once our disk has the signatures of the first hops that Changed has been given.
+	WhenSynced func(done func())
+	// EndedMeanwhile, if set, is given each executed or voided slot that a sweep reads. The stream may never have shown it.
+	EndedMeanwhile func(*protocol.Escrow)
 	// Quotes prices the orders that it would take.
 	Quotes *quote.Desk
 	// Slots reads its payments from the ledger, Sweep finds those that an earlier process left, and Restores says what may have been lost.
@@ -90,9 +94,12 @@ type Sender struct {
 	standing flow.Recent[protocol.Address, bool] // Receivers that lately accepted automatically.
 	appeals  flow.Limit
 
+	assurances assurances
+
 	tenure
 	gate   *admission.Gate[*payment]
-	busy   *client.Error // What every order gets that the gate does not admit.
+	busy   *client.Error  // What every order gets that the gate does not admit.
+	late   map[string]int // By sender. See late.go.
 	shares shares
 	counts counts
 }
@@ -104,7 +111,7 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 		payments: map[slots.Key]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
 		standing: flow.Recent[protocol.Address, bool]{Size: maxStanding},
 		appeals:  newAppeals(),
-		gate:     admission.New[*payment](), shares: newShares(), counts: newCounts(),
+		gate:     admission.New[*payment](), late: map[string]int{}, shares: newShares(), counts: newCounts(),
 	}
 	s.orders = orders.NewDesk(c, home, m, rows, s.scribe)
 	s.Quotes = quote.NewDesk(c, out, home, m, s.orders, s.scribe, &s.inquiries, s.automatic)
@@ -147,6 +154,8 @@ func (s *Sender) Step(from *market.Peer, input any) {
 	switch m := input.(type) {
 	case *protocol.Answer:
 		s.hear(from, m)
+	case *protocol.WantKept:
+		s.wantKept(from.Name, m.Payments)
 	case *protocol.Progress:
 		if p := s.attempts[m.Payment]; p != nil {
 			s.progressed(p, from, m)
@@ -209,6 +218,7 @@ func (s *Sender) Ready() protocol.Instant {
 	s.followEra()
 	s.gate.EndRound(s.now)
 	s.shed()
+	s.tellKept()
 	s.claimExpiring()
 	s.wakePayments()
 	s.letIn()

@@ -110,6 +110,9 @@ func (b *Book) Apply(c *Command) Result {
 			return Result{Refusal: refusal}
 		}
 	case *protocol.Verdicts:
+		if !b.supply(m, c.Batch) {
+			return Result{Refusal: protocol.NotFound}
+		}
 		b.decide(c, m)
 		return Result{}
 	}
@@ -262,17 +265,7 @@ func (b *Book) void(c *Command, m *protocol.Void) Result {
 }
 
 func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
-	var id protocol.EscrowID
-	if c.Known != nil {
-		id = c.Known.ID
-	} else {
-		id = m.On(b.ledger)
-	}
-	b.expectSlot(&id)
-	b.expectFunds(m.Payer)
-	b.expectFunds(m.Payee)
-	payment := paymentOf(&m.Terms)
-	b.escrows.byPayment.expect((*protocol.Hash)(&payment))
+	id, payment := b.idsOf(c, m)
 	payer, payee := b.funds(m.Payer), b.funds(m.Payee)
 	switch slot := b.checkSlot(c, &m.Slot, id, b.holdersOf(payer)); {
 	case slot.Escrow != nil:
@@ -392,17 +385,24 @@ func (b *Book) hasSeatLeft(notary protocol.Member, until protocol.Instant) bool 
 func (b *Book) decide(c *Command, m *protocol.Verdicts) {
 	b.proving = b.store.Origin(c.Number, 0)
 	defer func() { b.proving = settled.Origin{} }()
+	if b.OnChange != nil { // That is shown their paths.
+		b.reader.Unfold()
+	}
 	if held := b.batched(m, c.Batch); held != nil {
 		if !b.store.Reaches(b.proving) || slices.ContainsFunc(held, func(h *Held) bool { return !b.store.Reaches(h.origin) }) {
 			b.proving = settled.Origin{}
 			b.store.Begin(c.Batch)
+		} else if c.Batch.Cites() {
+			b.store.Together(c.Batch, b.now)
 		}
 		for i, h := range held {
 			b.decideOne(&m.Seal, &m.Leaves[i], h)
 		}
 		return
 	}
-	b.reader.Unfold()
+	if b.reader.Unfold(); c.Batch.Cites() {
+		b.proving = settled.Origin{} // Its records will not be its leaves, so no reader could supply those.
+	}
 	for leaf, h := range b.awaited(m, b.expectVerdicts) {
 		b.decideOne(&m.Seal, leaf, h)
 	}

@@ -7,7 +7,7 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// To find a settled escrow may take a block and two whole entries from the disk, however small the command that names it.
+// To find a settled escrow may take a block and three whole entries from the disk, however small the command that names it.
 // This file lets a leader find out what a command would read before it takes that. It changes nothing.
 
 // subject returns the escrow that a command is about, with its slot if the command names that.
@@ -58,10 +58,14 @@ func (b *Book) MayRead(command wire.Value) (known Known, some, own bool) {
 		known.Records = make([]protocol.EscrowID, len(m.Records))
 		for i := range m.Records {
 			known.Records[i] = m.Records[i].On(b.ledger)
+			b.expectSlot(&known.Records[i])
 		}
 		return known, slices.ContainsFunc(known.Records, b.mayHaveSettled), false
 	}
 	id, slot, ok := b.subject(command)
+	if slot != nil {
+		b.store.Expect(&id) // It waits for memory beside the held escrows' index, and not after it.
+	}
 	own = ok && b.mayHaveSettled(id)
 	return Known{ID: id}, own || slot != nil && slot.Attempt > 0 || originalOf(command) != protocol.EscrowID{}, own
 }

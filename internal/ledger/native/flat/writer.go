@@ -1,6 +1,7 @@
 package flat
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -19,6 +20,9 @@ const (
 	flatVerdicts  = 0x03
 	flatPrepare   = 0x10 // This and the next are from format 4.3 on.
 	flatBatch     = 0x11
+	flatShort     = 0x12 // A Prepare. This and the rest are from format 4.4 on.
+	flatRecords   = 0x13 // A Receive.
+	flatCiting    = 0x20 // A batch.
 
 	flatOperator = 1 << 2
 	flatVerified = 1 << 3
@@ -32,6 +36,8 @@ const (
 	hasConsents
 	hasRider
 	isPrompt
+	isUniversal // This and the next are only in the short form.
+	isUsual     // It is a first attempt in that mode or else the atomic, for an Ed25519 key, and so leaves out all three.
 )
 
 type word = [wordSize]byte
@@ -52,6 +58,8 @@ func flag(on bool, bit byte) byte {
 
 // A Writer makes entries, one after another. The zero value is ready.
 type Writer struct {
+	Short bool // It may use the forms of format 4.4.
+
 	words, commands []byte
 	added           uint32
 	// places has the number of the last word that began with each 12 bits. If two collide, one is only written again.
@@ -61,7 +69,8 @@ type Writer struct {
 	names    [1 << 8]numberedName
 	texts    [1 << 8]struct{ from, to uint32 }
 	named    uint32
-	deadline protocol.Instant // Of the last Prepare.
+	deadline protocol.Instant // Of the last Prepare or record.
+	endings  endings
 
 	trees multiproof.Coder
 	paths [][]protocol.Hash
@@ -82,15 +91,25 @@ func (w *Writer) Add(c *Command) {
 	w.uint(c.Term)
 	switch m := c.Body.(type) {
 	case *protocol.Prepare:
-		w.commands[at] |= flatPrepare
+		w.commands[at] |= cmp.Or(flag(w.Short, flatShort), flatPrepare)
 		w.prepare(m)
+	case *protocol.Receive:
+		if w.Short && onlyRecords(m) {
+			w.commands[at] |= flatRecords
+			w.records(m.Records)
+		} else {
+			w.value(&anyBody{m})
+		}
 	case *protocol.Claim: // Only the leader needs the payment that it names.
 		w.commands[at] |= flatClaim
 		w.commands = append(append(w.commands, m.Escrow[:]...), m.Signature[:]...)
 	case *protocol.Verdicts:
-		if w.seal(&m.Seal); c.Verified && len(m.Leaves) > 0 && BatchLen(m.Leaves) == len(m.Leaves) {
+		if w.seal(&m.Seal); c.Batch.Cites() {
+			w.commands[at] |= flatCiting
+			c.Batch = w.batch(m, c.Batch.Cursors)
+		} else if c.IsBatch() {
 			w.commands[at] |= flatBatch
-			c.Batch = w.batch(m)
+			c.Batch = w.batch(m, nil)
 		} else {
 			w.commands[at] |= flatVerdicts
 			w.leaves(m)
@@ -106,6 +125,7 @@ func (w *Writer) Take() Contents {
 	w.words, w.commands = w.words[:0], w.commands[:0]
 	clear(w.names[:])
 	clear(w.texts[:])
+	w.endings.forget()
 	w.added, w.named, w.deadline = 0, 0, 0
 	return c
 }
@@ -137,9 +157,16 @@ func (w *Writer) prepare(m *protocol.Prepare) {
 	t := &m.Terms
 	flags := flag(m.Time != 0, hasTime) | flag(m.Expiry != 0, hasExpiry) | flag(t.Parties != protocol.Hash{}, hasParties) |
 		flag(t.Consents != protocol.Hash{}, hasConsents) | flag(m.Rider != nil, hasRider) | flag(t.Prompt, isPrompt)
-	to := append(append(append(w.commands, flags, byte(t.Mode), byte(t.Receiver.Kind)), m.Key[:]...), t.Details[:]...)
-	to, w.deadline = binary.AppendVarint(to, int64(t.Deadline-w.deadline)), t.Deadline
-	for _, n := range [...]uint64{uint64(m.Attempt), uint64(m.Amount), m.Sender, uint64(len(m.Route.Letters))} {
+	usual := w.Short && m.Attempt == 0 && t.Receiver.Kind == protocol.Ed25519 && (t.Mode == protocol.Atomic || t.Mode == protocol.Universal)
+	to := append(w.commands, flags|flag(usual, isUsual|flag(t.Mode == protocol.Universal, isUniversal)))
+	if !usual {
+		to = append(to, byte(t.Mode), byte(t.Receiver.Kind))
+	}
+	to, w.deadline = binary.AppendVarint(append(append(to, m.Key[:]...), t.Details[:]...), int64(t.Deadline-w.deadline)), t.Deadline
+	if !usual {
+		to = binary.AppendUvarint(to, uint64(m.Attempt))
+	}
+	for _, n := range [...]uint64{uint64(m.Amount), m.Sender, uint64(len(m.Route.Letters))} {
 		to = binary.AppendUvarint(to, n)
 	}
 	for _, letter := range m.Route.Letters {
@@ -166,8 +193,13 @@ func (w *Writer) prepare(m *protocol.Prepare) {
 	w.name(m.Payer)
 	w.name(m.Payee)
 	w.name(m.Route.Origin)
-	w.text(m.Route.Stub, true)
-	w.text(m.Note, !m.HasTrail())
+	if w.Short {
+		w.granted(m.Route.Stub, aStub)
+		w.granted(m.Note, aNote)
+	} else {
+		w.text(m.Route.Stub, true)
+		w.text(m.Note, !m.HasTrail())
+	}
 }
 
 // name writes twice the number of one that the entry has had, from 1, or else twice its length and one, and then the name.
@@ -246,30 +278,46 @@ func (w *Writer) seal(s *protocol.Seal) {
 func BatchLen(leaves []protocol.Leaf) (n int) {
 	for ; n < min(len(leaves), MaxBatch); n++ {
 		a := leaves[n].Acceptance
-		if !leaves[n].Execute || a == nil || a.Signature != leaves[0].Acceptance.Signature || !samePaths(a.Path, leaves[n].Path) {
+		if !leaves[n].Execute || a == nil || a.Signature != leaves[0].Acceptance.Signature || !SamePaths(a.Path, leaves[n].Path) {
 			break
 		}
 	}
 	return n
 }
 
-func samePaths(a, b []protocol.Hash) bool {
+// IsBatch reports whether a command will be logged as one.
+func (c *Command) IsBatch() bool {
+	m, ok := c.Body.(*protocol.Verdicts)
+	return ok && c.Verified && len(m.Leaves) > 0 && BatchLen(m.Leaves) == len(m.Leaves)
+}
+
+// SamePaths is slices.Equal, for two that are mostly the same memory.
+func SamePaths(a, b []protocol.Hash) bool {
 	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
 }
 
 // batch writes the signature, the payments, and after its length their tree.
-func (w *Writer) batch(m *protocol.Verdicts) *Batch {
+// If it cites, each payment begins with what its cursor adds to the last that was cited, in zigzag. Only after a zero does its ID follow.
+func (w *Writer) batch(m *protocol.Verdicts, cursors []uint64) *Batch {
 	w.signature(&m.Leaves[0].Acceptance.Signature)
 	w.uint(uint64(len(m.Leaves)))
 	w.paths = w.paths[:0]
+	last := uint64(0)
 	for i := range m.Leaves {
-		w.commands, w.paths = append(w.commands, m.Leaves[i].Payment[:]...), append(w.paths, m.Leaves[i].Path)
+		switch w.paths = append(w.paths, m.Leaves[i].Path); {
+		case cursors == nil:
+			w.commands = append(w.commands, m.Leaves[i].Payment[:]...)
+		case cursors[i] == 0:
+			w.commands = append(append(w.commands, 0), m.Leaves[i].Payment[:]...)
+		default:
+			w.commands, last = binary.AppendVarint(w.commands, int64(cursors[i]-last)), cursors[i]
+		}
 	}
 	at := len(w.commands)
 	w.commands = w.trees.AppendProven(w.commands, w.paths)
 	tree := slices.Clone(w.commands[at:])
 	w.commands = append(binary.AppendUvarint(w.commands[:at], uint64(len(tree))), tree...)
-	return &Batch{Len: len(m.Leaves), Tree: tree}
+	return &Batch{Len: len(m.Leaves), Tree: tree, Cursors: cursors}
 }
 
 func (w *Writer) leaves(m *protocol.Verdicts) {

@@ -22,6 +22,9 @@ const maxLightBurden = 256 << 10
 
 // A Desk takes what members say of verdicts, and queues one genuine copy of each for the log. Any that it drops will be asked for.
 type Desk struct {
+	// Queued, if set, is told the deadline of each verdict that goes into the queue.
+	Queued func(deadline protocol.Instant)
+
 	book      *book.Book
 	checker   *proofs.Checker
 	intake    *intake.Queue
@@ -152,6 +155,9 @@ func (d *Desk) take(bearer *config.Member, m *protocol.Verdicts) {
 		if p == nil {
 			continue
 		}
+		if d.Queued != nil {
+			d.Queued(p.held.Terms.Deadline)
+		}
 		p.burden = burden{maphash.Comparable(seed, questions.SenderOf(d.directory, p.held)), p.held.Work()}
 		waiting := d.burdens[p.sender] + p.size
 		if d.burdens[p.sender] = waiting; waiting <= maxLightBurden {
@@ -191,6 +197,19 @@ func (d *Desk) queue(c intake.Command, seal *protocol.Seal, leaves []protocol.Le
 		}
 		leaves, payments = leaves[n:], payments[n:]
 	}
+}
+
+// Again queues what is still wanted of some verdicts that the book has refused.
+func (d *Desk) Again(c *intake.Command) {
+	m := c.Body.(*protocol.Verdicts)
+	var leaves []protocol.Leaf
+	var payments []*payment
+	for leaf, h := range d.book.Awaited(m) {
+		if p, ok := h.Progress.(*payment); ok && p.queued() {
+			leaves, payments = append(leaves, *leaf), append(payments, p)
+		}
+	}
+	d.queue(intake.Command{Member: c.Member, Bulk: c.Bulk, Again: true}, &m.Seal, leaves, payments)
 }
 
 // release takes note that a payment's verdict has been applied, or dropped.
