@@ -110,8 +110,9 @@ func (l *line) full(now time.Time) bool {
 
 // An output is the kernel's count of what a socket has sent.
 type output struct {
-	acked             uint64 // Bytes.
-	segments, repeats uint32
+	acked    uint64 // Bytes.
+	segments uint32
+	repeats  uint32 // It falls when one proves to have been needless.
 }
 
 // noteOutput looks at what has been delivered since it last did. A busy link repeats a few packets on any line.
@@ -121,7 +122,7 @@ func (c *conn) noteOutput(now time.Time, t output) {
 		return
 	}
 	c.output = t
-	repeats, segments := t.repeats-was.repeats, t.segments-was.segments
+	repeats, segments := t.repeats-min(was.repeats, t.repeats), t.segments-was.segments
 	c.loss.note(now, repeats > 0 && 4*repeats >= segments)
 	if c.mesh.role == config.Replica {
 		c.mesh.line.note(now, repeats > 0 && 10*repeats >= segments, c.fellow)

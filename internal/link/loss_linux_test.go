@@ -43,3 +43,26 @@ func TestALinkOutlastsASilenceOnALineThatKeepsLosingPackets(t *testing.T) {
 	}
 	loseUntil(func(state delivery) bool { return state == silent })
 }
+
+// TCP probes a peer whose process answers late, and the peer's machine reports each probe as a duplicate.
+func TestRepeatsThatWereNotNeededAreNoLoss(t *testing.T) {
+	m, now := &Mesh{}, time.Now()
+	c := lineTo(m, "C")
+	var info unix.TCPInfo
+	deliver := func(repeats, duplicates uint32) {
+		info.Bytes_acked, info.Data_segs_out = info.Bytes_acked+1, info.Data_segs_out+1+repeats
+		info.Total_retrans, info.Dsack_dups = info.Total_retrans+repeats, info.Dsack_dups+duplicates
+		c.noteOutput(now, outputOf(&info))
+	}
+	for range 20 {
+		deliver(1, 1)
+	}
+	deliver(1, 0)
+	if deliver(0, 1); c.loss.lossy(now) { // That report came after its delivery was noted.
+		t.Fatal("a line that has lost nothing is lossy")
+	}
+	deliver(1, 0)
+	if deliver(1, 0); !c.loss.lossy(now) {
+		t.Error("repeats that were needed have not made it lossy")
+	}
+}

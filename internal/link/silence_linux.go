@@ -13,7 +13,7 @@ import (
 func deliveryOf(fd uintptr) (state delivery, t output) {
 	const slackMS = 50
 	info, errno := infoOf(fd)
-	t = output{info.Bytes_acked, info.Data_segs_out, info.Total_retrans}
+	t = outputOf(&info)
 	switch {
 	case errno != 0:
 		return acknowledged, t
@@ -25,6 +25,12 @@ func deliveryOf(fd uintptr) (state delivery, t output) {
 		return repeated, t
 	}
 	return underWay, t
+}
+
+// outputOf leaves out the repeats that the peer's machine has reported as duplicates. A process that is short of CPU answers late,
+// so its machine's acknowledgements are late too, and TCP probes it with repeats though the line has lost nothing.
+func outputOf(info *unix.TCPInfo) output {
+	return output{info.Bytes_acked, info.Data_segs_out, info.Total_retrans - min(info.Dsack_dups, info.Total_retrans)}
 }
 
 func infoOf(fd uintptr) (info unix.TCPInfo, errno unix.Errno) {
