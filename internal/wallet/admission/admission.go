@@ -29,6 +29,7 @@ type Gate[P any] struct {
 	spares                int
 	door
 	times
+	jam jam
 
 	usual    time.Duration // A moving average of what distance and commits need.
 	strain   node.Strain

@@ -65,6 +65,9 @@ func (g *Gate[P]) weight(l *lane[P], distance time.Duration) int {
 // While its payments are prompt it may have one more than it has earned, so that slow lanes cannot shut it out.
 // So may one whose orders have waited for long, since only a payment can show that it is prompt again.
 func (g *Gate[P]) free(now protocol.Instant, l *lane[P]) int {
+	if g.blocked(now) {
+		return 0
+	}
 	own, spare := l.earned-l.used, g.spare()*whole
 	if l.stalled {
 		// What is stuck keeps its credits, or more would be sent after it. But a scout may find that the way is clear.

@@ -113,7 +113,9 @@ func (g *Gate[P]) Admit(sender, destination string, suspect bool, heldUp int) bo
 	if g.asked++; l == nil {
 		return true
 	}
-	if l.asked++; g.modest(l) > l.waiting+heldUp || l.refusing == 0 && (g.refusing == 0 || !l.slow && !l.stalled && !l.long()) {
+	l.asked++
+	jammed := g.Jammed()
+	if !jammed && (g.modest(l) > l.waiting+heldUp || l.refusing == 0 && (g.refusing == 0 || !l.slow && !l.stalled && !l.long())) {
 		return true
 	}
 	own, ahead := a.moving+a.waiting, min(l.unexplained(), max(l.waiting-l.passed, 0))+heldUp
@@ -121,7 +123,7 @@ func (g *Gate[P]) Admit(sender, destination string, suspect bool, heldUp int) bo
 		ahead += g.suspects.len
 	}
 	short := shortFor(l.rate / (1 + g.excess)) // The faster that orders come, the sooner a free credit finds one.
-	if l.slow {                                // Many lanes' short lines would make a long one.
+	if l.slow || jammed {                      // Many lanes' short lines would make a long one.
 		short = min(short, shortFor(g.rate)+1-max(g.waiting-max(g.apart, g.passed), 0)+ahead)
 	}
 	// The last places are for those that have least under way.

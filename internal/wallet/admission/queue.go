@@ -111,6 +111,7 @@ func (g *Gate[P]) Next(now protocol.Instant) (payment P, ok bool) {
 	}
 	p.moving, g.moving = true, g.moving+1
 	g.take(now, p)
+	g.jam.entered = now
 	g.through.Push(entrant[P]{p, now})
 	g.review(a)
 	return p.payment, true
@@ -185,7 +186,7 @@ func (l *lines[P]) setAside(now protocol.Instant) {
 // heldByFew reports whether so few accounts have payments moving that, if no credit is left, the trouble may be theirs alone.
 // Any other account may then have one more. In real overload the credits are shared by many, and this adds nothing.
 func (g *Gate[P]) heldByFew(l *lane[P]) bool {
-	return !l.stalled && g.movers < min(g.Size(), fewAccounts) && (g.refusing == 0 || !l.slow && l.refusing == 0)
+	return !l.stalled && !g.Jammed() && g.movers < min(g.Size(), fewAccounts) && (g.refusing == 0 || !l.slow && l.refusing == 0)
 }
 
 // mayMove reports whether an account has less than its part. As in a flow.Room it may hold
@@ -241,6 +242,7 @@ func (g *Gate[P]) Usual() time.Duration { return g.usual }
 func (g *Gate[P]) Arrived(now protocol.Instant, p *Place[P]) {
 	if l := p.lane; p.weight > 0 {
 		g.time(now, p)
+		g.noteJam(now, now.Sub(p.entered)-p.distance-l.slope.slowness)
 		g.restore(now, p)
 		if g.end(now, p); l.long() && g.hasHeadroom(l) || g.recovering(l) { // It counts twice, so the credits more than double each time that they turn over.
 			g.end(now, p)

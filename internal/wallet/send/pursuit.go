@@ -181,6 +181,9 @@ func (s *Sender) mayLook(p *payment) bool {
 			strange++
 		}
 	}
+	if p.Mode == protocol.Atomic && s.gate.Jammed() && s.now < p.Deadline {
+		return false // All are late, and the questions would be several times the work of the payments.
+	}
 	// While the network settles, most payments are late. One that has had under a quarter of its time can well wait.
 	early := s.market.Settling() && s.now.Sub(p.began) < p.Deadline.Sub(p.began)/4
 	return p.Mode != protocol.Atomic || (strange == 0 || !early) && s.shares.dials.Allow(s.now, "", strange)
