@@ -117,3 +117,4 @@ Each was written before its machines were borrowed.
 10. Does it pass at 50 million, since 75 missed as narrowly as 100? And does `outage` pass on `meridian` at 55 million, with real power cuts that lose unsynced writes?
 11. After the fixes of release 4.4, where does `national`'s time go at its target? Those fixes changed when leaders are replaced and when acceptances are confirmed, and its processes do not fit on one machine.
 12. With dials rationed under loss, does `national` with standbys become ready, and pass `lost-machines` at 50 million?
+13. With leaders that are patient on full machines, does `national` with standbys carry 50 million? And does `national` pass for 300 s with closings that rest, and committees that leave robbed machines?
