@@ -29,7 +29,17 @@ func TestALeaderWhoseSyncsTakeASecondIsReplacedWithinTheFailover(t *testing.T) {
 // A time daemon slews the uptime with the clock, by up to a twelfth. The machine then has an extra tick in every twelve.
 func TestALoneClockThatIsSlewedWithItsUptimeCutsShortNoEscrow(t *testing.T) {
 	t.Parallel()
+	claimAfterASlew(t, loneWithPins(t))
+}
+
+func TestALoneClockThatIsSlewedWhileItsNotariesAreDownCutsShortNoEscrow(t *testing.T) {
+	bugs.Open(t, 7993, bugs.Always)
 	c := loneWithPins(t)
+	c.hosts["n0"].mute, c.hosts["n1"].mute = true, true
+	claimAfterASlew(t, c)
+}
+
+func claimAfterASlew(t *testing.T, c *cluster) {
 	c.trace = nil
 	h, expiry := c.leader(), c.now.Add(2*time.Minute)
 	p := escrow(protocol.Universal, slot("1", "held"), "carol", expiry)

@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/testkit/slow"
 	"example.com/relay/protocol"
 )
@@ -25,7 +26,12 @@ func TestAnEntryThatDropsTheLeaderAndOneFaultDoNotStopTheLedger(test *testing.T)
 	dropVoter(test, "A/0", "A/2")
 }
 
-func dropVoter(test *testing.T, dropped, kept string) {
+func TestADroppedVoterStillCountsAfterTheOtherHasRestarted(test *testing.T) {
+	bugs.Open(test, 7994, bugs.Always)
+	dropVoter(test, "A/2", "A/0", "A/0")
+}
+
+func dropVoter(test *testing.T, dropped, kept string, restarted ...string) {
 	t := newTerminal(test)
 	t.write("network.json", strings.Replace(expelledMemberNetwork, `"replicas": 1`, `"replicas": 3`, 1))
 	t.run("relay init network.json")
@@ -40,6 +46,9 @@ func dropVoter(test *testing.T, dropped, kept string) {
 	}
 	n.Kill("A/1")
 	t.check(commit("A:1"))
+	if len(restarted) > 0 {
+		time.Sleep(15 * time.Second) // A/1 is demoted, so that a restart need not hear from it.
+	}
 
 	draft, err := config.Safe(filepath.Join(n.Dir, local.SafeFolder)).Open("A", n.Directory.Signed.Firm("A").Entry)
 	t.check(err)
@@ -48,6 +57,10 @@ func dropVoter(test *testing.T, dropped, kept string) {
 	t.run("relay directory add entry.json --directory relay-net/directory.json --identities relay-net/identities")
 	t.try("relay admin reload " + n.Path(kept, local.ConfigFile))
 	time.Sleep(2 * time.Second) // The entry spreads.
+	for _, name := range restarted {
+		n.Kill(name)
+		t.check(n.Start(name))
+	}
 	if err := commit("A:2"); err != nil {
 		t.Errorf("the ledger has stopped: %v", err)
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,29 +38,47 @@ func TestAPaidOrderIsNotToldAsPendingAfterARestore(t *testing.T) {
 	})
 }
 
-// A is down until its hop has expired, while the receiver is paid. It is then restored from before the payment, or from while that was held.
+// loseARefund has A down until its hop has expired, while the receiver is paid. A is then restored, and every break is ended.
+func (d *disaster) loseARefund(t *testing.T, backUp time.Duration, atTheLoss func()) *order {
+	d.keepsFiles = true
+	o := d.send(time.Second, client.Universal, workload.Accept, 3*time.Second)
+	o.Receiver = "B:1"
+	d.away("A/0", 1500*ms, 40*time.Second)
+	d.lose("A", backUp, 50*time.Second, time.Second)
+	d.at(50*time.Second, atTheLoss)
+	if d.runUntil(d.now.Add(49 * time.Second)); o.answer == nil || o.answer.State != client.Refunded {
+		t.Fatalf("set-up: the sender was told %+v", o.answer)
+	}
+	d.runUntil(d.now.Add(time.Minute))
+	for _, x := range d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Breaks {
+		d.fundFor("A", x)
+		d.do("A", &protocol.Settle{Break: x.ID(), Dismiss: x.Kind == protocol.InDoubt})
+	}
+	d.runUntil(d.now.Add(10 * time.Second))
+	return o
+}
+
+// The backup is from before the payment, or from while that was held.
 func TestARefundedOrderIsNotChargedAfterARestore(t *testing.T) {
 	for _, backUp := range []time.Duration{0, 1200 * ms} {
 		attack(t, func(d *disaster) {
-			d.keepsFiles = true
-			o := d.send(time.Second, client.Universal, workload.Accept, 3*time.Second)
-			o.Receiver = "B:1"
-			d.away("A/0", 1500*ms, 40*time.Second)
-			d.lose("A", backUp, 50*time.Second, time.Second)
-			d.at(50*time.Second, d.cutPower("A/wallet"))
-			if d.runUntil(d.now.Add(49 * time.Second)); o.answer == nil || o.answer.State != client.Refunded {
-				t.Fatalf("set-up: the sender was told %+v", o.answer)
-			}
-			d.runUntil(d.now.Add(time.Minute))
-			for _, x := range d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Breaks {
-				d.fundFor("A", x)
-				d.do("A", &protocol.Settle{Break: x.ID(), Dismiss: x.Kind == protocol.InDoubt})
-			}
-			d.runUntil(d.now.Add(10 * time.Second))
-			if charged, told := customerBalance-d.available("A", "1"), d.stateOf(o); charged != 0 || told == client.Paid || told == client.Pending {
-				t.Errorf("with a backup at %v, a sender that was told refunded lacks %d, and is told %q", backUp, charged, told)
+			o := d.loseARefund(t, backUp, d.cutPower("A/wallet"))
+			told, refusal := d.read(o)
+			unanswered := backUp == 0 && told == "" && refusal == protocol.OK // This is open bug 7990.
+			if charged := customerBalance - d.available("A", "1"); charged != 0 || told != client.Refunded && !unanswered {
+				t.Errorf("with a backup at %v, a sender that was told refunded lacks %d, and is told %q (%s)", backUp, charged, told, refusal)
 			}
 		})
+	}
+}
+
+// hideReceived is a listener that keeps a receiver's wallet from finding what its customers have had.
+// After a waiver of unknown keys it would bring the payment back, and so mend it before the case under test.
+func hideReceived(_ *machine, e node.Envelope) {
+	if reply, ok := e.Message.(*protocol.Reply); ok && e.To != "A/wallet" {
+		if page, ok := reply.Body.(*protocol.Page); ok {
+			page.Escrows = nil
+		}
 	}
 }
 
@@ -72,45 +91,59 @@ func (d *disaster) cutPower(name string) func() {
 }
 
 // stateOf reads an order by its key. It is empty if the read is refused.
-func (d *disaster) stateOf(o *order) (told client.State) {
-	d.walletFor(o.Sender).call(func(_ *process, core *wallet.Wallet) {
-		core.Payment(o.Sender, o.Key, false, func(p client.Payment, _ *client.Error) { told = p.State })
-	})
-	d.runUntil(d.now.Add(time.Second))
+func (d *disaster) stateOf(o *order) client.State {
+	told, _ := d.read(o)
 	return told
 }
 
-// c1 never claims the middle hop, which expires. The origin then claims the first, since the receiver was paid, and A is restored from before it all.
-func TestAPaidOrderWhoseMiddleHopExpiredIsNotRefundedAfterARestore(t *testing.T) {
-	attack(t, func(d *disaster) {
-		d.keepsFiles = true
-		s := d.named["A/wallet"]
-		o, began := d.send(time.Second, client.Universal, workload.Accept, 3*time.Second), d.now
-		d.lose("A", 0, 80*time.Second, time.Second)
-		d.at(80*time.Second, d.cutPower("A/wallet"))
-		d.at(1500*ms, func() { d.named["c1"].kill(kept); s.kill(kept) })
-		d.away("c0", 1500*ms, 40*time.Second) // Or it would hand the first hop back.
-		var middle protocol.Instant
-		d.listener = func(from *machine, e node.Envelope) {
-			if r, ok := e.Message.(*protocol.Request); ok && from.Name == "c0" {
-				if m, ok := r.Body.(*protocol.Prepare); ok {
-					middle = m.Expiry
-				}
+func (d *disaster) read(o *order) (told client.State, refusal protocol.Refusal) {
+	d.walletFor(o.Sender).call(func(_ *process, core *wallet.Wallet) {
+		core.Payment(o.Sender, o.Key, false, func(p client.Payment, err *client.Error) {
+			if told = p.State; err != nil {
+				refusal = protocol.Refusal(err.Code)
+			}
+		})
+	})
+	d.runUntil(d.now.Add(time.Second))
+	return told, refusal
+}
+
+// loseAPaidFirstHop has c1 never claim the middle hop, which expires. The origin then claims the first, since the receiver was paid, and A is restored from before it all.
+func (d *disaster) loseAPaidFirstHop(t *testing.T, atTheLoss func()) *order {
+	d.keepsFiles = true
+	s := d.named["A/wallet"]
+	o, began := d.send(time.Second, client.Universal, workload.Accept, 3*time.Second), d.now
+	d.lose("A", 0, 80*time.Second, time.Second)
+	d.at(80*time.Second, atTheLoss)
+	d.at(1500*ms, func() { d.named["c1"].kill(kept); s.kill(kept) })
+	d.away("c0", 1500*ms, 40*time.Second) // Or it would hand the first hop back.
+	var middle protocol.Instant
+	d.listener = func(from *machine, e node.Envelope) {
+		hideReceived(from, e)
+		if r, ok := e.Message.(*protocol.Request); ok && from.Name == "c0" {
+			if m, ok := r.Body.(*protocol.Prepare); ok {
+				middle = m.Expiry
 			}
 		}
-		d.runUntil(d.now.Add(3 * time.Second))
-		d.runUntil(middle.Add(time.Second))
-		s.start()
-		d.order(o)
-		if d.runUntil(began.Add(79 * time.Second)); o.answer == nil || o.answer.State != client.Paid {
-			t.Fatalf("set-up: the sender was told %+v", o.answer)
-		}
-		d.runUntil(began.Add(90 * time.Second))
-		for _, waived := range []string{"c1", restore.UnknownKeys} {
-			d.do("A", &protocol.Waive{Era: d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Era, Connector: waived})
-		}
-		d.runUntil(d.now.Add(10 * time.Second))
-		if told := d.stateOf(o); told != client.Paid {
+	}
+	d.runUntil(d.now.Add(3 * time.Second))
+	d.runUntil(middle.Add(time.Second))
+	s.start()
+	d.order(o)
+	if d.runUntil(began.Add(79 * time.Second)); o.answer == nil || o.answer.State != client.Paid {
+		t.Fatalf("set-up: the sender was told %+v", o.answer)
+	}
+	d.runUntil(began.Add(90 * time.Second))
+	for _, waived := range []string{"c1", restore.UnknownKeys} {
+		d.do("A", &protocol.Waive{Era: d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Era, Connector: waived})
+	}
+	d.runUntil(d.now.Add(10 * time.Second))
+	return o
+}
+
+func TestAPaidOrderWhoseMiddleHopExpiredIsNotRefundedAfterARestore(t *testing.T) {
+	attack(t, func(d *disaster) {
+		if told := d.stateOf(d.loseAPaidFirstHop(t, d.cutPower("A/wallet"))); told != client.Paid {
 			t.Errorf("an order that was paid is told as %q", told)
 		}
 	})
@@ -120,7 +153,11 @@ func TestAPaidOrderWhoseMiddleHopExpiredIsNotRefundedAfterARestore(t *testing.T)
 func TestAnOrderThatWasDismissedAndToldRefundedIsNotThenPaid(t *testing.T) {
 	attack(t, func(d *disaster) {
 		o, c0 := d.send(time.Second, client.Universal, workload.Accept, 20*time.Second), d.named["c0"]
-		o.Receiver, d.listener = "B:1", hideSightedSignatures
+		o.Receiver = "B:1"
+		d.listener = func(from *machine, e node.Envelope) {
+			hideSightedSignatures(from, e)
+			hideReceived(from, e)
+		}
 		d.lose("A", 1500*ms, 4*time.Second, time.Second)
 		d.at(4*time.Second, func() { c0.kill(kept) })
 		d.at(4500*ms, func() { startEmpty(d.named["A/wallet"]); startEmpty(d.named["B/wallet"]) })
@@ -149,7 +186,7 @@ func TestAnOrderThatWasDismissedAndToldRefundedIsNotThenPaid(t *testing.T) {
 			d.fundFor("A", x)
 			d.do("A", &protocol.Settle{Break: x.ID()})
 		}
-		if repeat(); len(told) != 2 || told[0] != told[1] || d.available("A", "c0") != 100_102 {
+		if repeat(); !slices.Equal(told, []client.State{client.Refunded, client.Refunded}) || d.available("A", "c0") != 100_102 {
 			t.Errorf("the sender is told %v, and c0 has %d", told, d.available("A", "c0"))
 		}
 	})
