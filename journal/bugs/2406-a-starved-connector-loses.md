@@ -57,3 +57,8 @@ No rule covers an endless stall, by the argument above. Two more would narrow it
 - An origin whose first hop was refunded, though the receiver was paid, could pay the connector afterwards. The sender may have spent the money by then, and an origin that cheats would not do it.
 
 **The tests.** The marked test cuts a connector off for 15 s and hides the signature from it and from the origin. The connector loses 50,000 of its 200,000. The unmarked tests pass, and keep the harm from growing.
+
+## A review
+
+The argument holds for a stall beyond the published bounds. The only rule that would end it is an escrow that never expires, which lets a dead connector strand money, and the brief both forbids that and excepts the case. The two steps above would narrow it, and could not end it.
+It does not cover a delay that Relay's own load brings about, such as [6090](6090-a-flood-can-make-a-claim-late.md).

@@ -14,6 +14,6 @@
 
 **Cost.** A payment that is truly still under way is unknown for as long.
 
-**What remains.** `GET /payments` still lists such an order among those that have not ended. The console relies on that list to keep a clerk from paying again, so we left it.
+**What remains** is [7992](7992-a-paid-order-is-listed-as-pending.md). `GET /payments` still lists such an order among those that have not ended. The console relies on that list to keep a clerk from paying again, so we left it.
 
 **Why the checks missed it.** The guide said that an order in doubt stays `pending`, so they expected that, and `lab/check` excuses it until the ledger has opened.

@@ -27,6 +27,6 @@ Our first try went on waiting for a connector that had reported to the receiver'
 
 **Cost.** Old keys wait for every wallet in the directory, and for offers from before the restore to end, which can take an hour. They wait for the connector itself if a payment has no readable stub, or if two connectors are away from a receiver's ledger that was restored too.
 
-**What is left.** A receiver's wallet that lies, in league with the absent connector, can have its customer paid twice. That is the hidden payment of [2408](2408-a-hop-expires-during-a-restore.md). The same flag also opens a ledger that lists `untraced` payments, which is [7940](7940-an-untraced-payment-pays-again.md).
+**What is left.** A receiver's wallet that lies can have its customer paid twice, which is [7996](7996-a-receivers-wallet-hides-a-payment.md). The same flag also opens a ledger that lists `untraced` payments, which is [7940](7940-an-untraced-payment-pays-again.md).
 
 **Why it was missed.** It was documented, so the simulator excused a second payment after a waiver. lab/life waives nobody, and lab/check's connectors come back.

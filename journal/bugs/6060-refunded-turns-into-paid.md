@@ -15,6 +15,6 @@ The connector then returns, the operator settles its break, and the same key is 
 
 **Cost.** The operator that guessed bears the payment, where it could charge the sender before. Each universal payment that is put back costs one more read.
 
-**What remains.** A sender that was told `paid` before the restore still hears `refunded` after a dismissal, as in [2991](2991-every-copy-of-a-signature-is-lost.md). A key that ended without that attempt, because the restore lost it and a repeat then failed, is not covered.
+**What remains.** A sender that was told `paid` before the restore still hears `refunded` after a dismissal, as in [2991](2991-every-copy-of-a-signature-is-lost.md). A key that ended without that attempt, because the restore lost it and a repeat then failed, is not covered. That now takes [a receiver's wallet that hides the payment](7996-a-receivers-wallet-hides-a-payment.md).
 
 **Why the checks missed it.** Promise 11 excepted it, so they allow it.

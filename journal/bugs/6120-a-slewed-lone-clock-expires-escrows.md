@@ -15,6 +15,6 @@ If more than f say that it is ahead, and no more than f say otherwise, it stops 
 
 **A wrong guess.** We first let those answers through to the leader, which took them as a sign that callers could reach it. Three tests failed.
 
-**Cost.** Up to seven small messages a second, each way. At the fastest slew the clock can gain about 200 ms beyond the usual slack before the replica stops. While its notaries are down, or in a network with none, a slew still goes unseen: to stop then would make universal payments depend on notaries.
+**Cost.** Up to seven small messages a second, each way. At the fastest slew the clock can gain about 200 ms beyond the usual slack before the replica stops. While its notaries are down, or in a network with none, [a slew still goes unseen](7993-a-slewed-clock-with-no-notary-to-ask.md): to stop then would make universal payments depend on notaries.
 
 **Why it was missed.** The tests of clocks stepped them, and left the uptime true.

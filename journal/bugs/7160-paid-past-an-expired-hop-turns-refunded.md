@@ -19,4 +19,4 @@ Each of the two changes passed the model by itself. The assertion of [5470](5470
 
 **Cost.** A restore reads the wallet's file of signatures if any universal hop was refunded. A disk that hangs delays the ledger's opening by one repeat of the connector's, which is 2 s.
 
-**What remains.** If the wallet's disk is lost with the ledger, or its standby has taken over, no copy of the answer is left. The two runs, in which the sender was told `paid` and `refunded`, then look the same.
+**What remains** is [7991](7991-a-final-answer-is-lost-with-the-wallets-disk.md). If the wallet's disk is lost with the ledger, or its standby has taken over, no copy of the answer is left. The two runs, in which the sender was told `paid` and `refunded`, then look the same.

@@ -17,3 +17,10 @@
 
 **The attempt.** We made it wait, and [kept the patch](../registrars-sync-each-head.patch). A transfer then took 66 ms for 3.8, with notaries 30 ms away, which we would have borne. But when the notaries were killed, no universal payment was paid, and an honest connector lost one that it had paid out.
 The brief has ledgers be independent, and universal mode work without notaries. A ledger that commits while they are unreachable leaves them nothing by which to tell its old disks from a power cut.
+
+## A review
+
+The argument holds for the second and fourth cases, in which the ledger has to commit while no registrar can hear. It does not hold for the other two, so those are not given up.
+
+- **The last second.** The registrars are up and in reach in the marked test. The attempt held every message to every caller, with no end, and that is why a connector lost. **What is left to try:** wait for a quorum's syncs only while a quorum answers, and go on without them after a time that is within the published bound on a commit. That costs the 66 ms, and leaves only the second case.
+- **Too few registrars answer, and every caller has forgotten.** A caller that shows no head now counts as one that agrees. **What is left to try:** count only callers that show a head, and otherwise wait for the registrars. That costs only availability after a power cut, and claims would go on.

@@ -16,3 +16,8 @@ X, Y and the registrars read and hear the same in both, so if the ledger serves 
 To wait only while a voter is away has the same result for a ledger with one replica down, which the brief has go on by its majority.
 
 **Turned down.** The registrars' heads could stand in for the operator's word as they are. That would end nearly every such wait, but one old disk could then lose a confirmed transfer with nobody's leave. The brief lets a fault cost time, and never a right answer.
+
+## A review
+
+The argument holds. One old disk is within the promises, so a start may skip Z only if every commit without X was first made known outside Y and Z. That stops a ledger with one replica down whenever its registrars are down too, which breaks the brief. Unlike in [7920](7920-a-loss-that-no-registrar-heard-of.md), a wait with an end does not help, since the start cannot tell whether it ran out.
+Waiting loses no confirmed transfer. The money that is lost is that of universal claims in an outage beyond the published bounds, as in [2406](2406-a-starved-connector-loses.md).
