@@ -29,7 +29,7 @@ Meanwhile, run a standby on another line, or set `atomic_only`.
 
 ## A review
 
-This is not given up, since the attempt did not fail. It ended the loss, and its cost was speed and refusals before anything is locked, which the brief allows. The connector loses at the very speed that it has stated, so it has kept to all that the manual asks.
+This is not given up, since the attempt did not fail. It ended the loss, and its cost was speed and refusals before anything is locked, which the brief allows. The connector loses at the very speed that it has stated, and the manual's warning is no fix.
 Nothing shows that the bound breaks the brief's load either: the run that failed had twice its rate on one corridor, and the 40 ledgers at 2 million an hour were not run.
 
 **What is left to do:** keep the patch, and have a connector that wants more open payments state a faster line. To turn it down takes a run in which the brief's own load fails with it.
