@@ -31,3 +31,10 @@ Take two histories, in which a client did and did not send the order in the lost
 **What to try.** The argument assumes that only the ledger records a refusal. A witness for each refusal is one more copy, and [only moves the boundary](6010-a-restore-loses-what-only-its-ledger-had.md#why-no-fix-ends-it). The rule that ended [6050](6050-unknown-keys-lets-a-key-pay-again.md) does not reach it: that doubt ends because the receiver has a record, and a refused order has no receiver who heard of it. A smaller step, which has not been built, is to refuse keys whose time is in the lost window.
 
 **The tests.** In the marked test an order is told `refused`, and then `paid`. The unmarked tests pass, and keep the harm from growing.
+
+## A review
+
+The argument holds for a key with no time whose wallet has lost its disk too. It does not hold for the rest, and no attempt has been built, so this is not given up. **What is left to try:**
+
+- Answer `unavailable`, for good, to a key whose time is in the lost window. That changes no final answer, and costs only that a lost payment within one ledger needs a new key.
+- Have the wallet sync each refusal to its own disk before it answers, as it [now keeps some refunds](5491-a-refunded-order-is-charged-after-a-restore.md). That disk outlasts most losses of a ledger.

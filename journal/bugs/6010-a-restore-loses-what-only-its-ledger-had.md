@@ -25,3 +25,7 @@ Three parties know something of the lost time, and none can stand in for the log
 
 **The loss is never silent.** The restore and `relay ledger breaks` name the window. The wallet ends every customer's token and lets no money leave until its provider has confirmed, and an export refuses a lost cursor.
 **Nothing pays twice.** A lost change is gone from both of its accounts, so its repeat is made once. If a core has posted it, the repeat is refused.
+
+## A review
+
+The argument holds. Every copy of these changes is destroyed, the loss is named, and nothing pays twice. More voters at more sites already give any number of copies.
