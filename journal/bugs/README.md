@@ -1359,5 +1359,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7920](7920-a-loss-that-no-registrar-heard-of.md) | A | A ledger serves on from old disks if no notary heard of what they lack, and a repeated order can then pay twice | a review (K5, K12) | **open** | `TestALedgerWhoseDisksGoBackByUnderASecondServesNoOldBalance` |
 | [7921](7921-a-majority-that-restarts-waits-for-the-third.md) | A | Two sound replicas wait for an operator if one of them restarts before the third has been demoted | a review (K22) | **open** | `TestASoundMajorityServesUnattendedThoughTheThirdNeverReturnsFromAPowerCut` |
 | [7940](7940-an-untraced-payment-pays-again.md) | A | If the operator opens a ledger that lists an `untraced` payment, a repeat of that order pays again | a review (K5) | **open** | `TestAKeyPaysOnceThoughTheOperatorOpensWithAnUntracedPayment` |
+| [7990](7990-a-refunded-order-never-ends-again.md) | E | An order that was told `refunded` gets no answer after a restore, for good | a review | **open** | `TestARefundedOrderThatTheBackupLacksIsToldRefundedAgain` |
+| [7991](7991-a-final-answer-is-lost-with-the-wallets-disk.md) | B | A universal order's final answer can change after a restore, if its wallet's disk is lost too | a review (G49, K37) | **open** | `TestARefundedOrderIsNotChargedThoughItsWalletsDiskIsLostWithItsLedger` |
+| [7992](7992-a-paid-order-is-listed-as-pending.md) | B | After a restore, the list of payments under way has orders that were told `paid` | an independent trial (G49) | **open** | `TestAPaidOrderIsNotListedAsPendingAfterARestore` |
+| [7993](7993-a-slewed-clock-with-no-notary-to-ask.md) | A | A lone replica whose clock runs fast while its notaries are down expires escrows early | a review (K12) | **open** | `TestALoneClockThatIsSlewedWhileItsNotariesAreDownCutsShortNoEscrow` |
+| [7994](7994-a-restart-forgets-a-dropped-voter.md) | D | An entry that drops a voter outright stops the ledger if another replica then restarts | a review (K40) | **open** | `TestADroppedVoterStillCountsAfterTheOtherHasRestarted` |
+| [7995](7995-a-takeover-waits-after-loss-or-load.md) | E | A standby takes up to 9 s to replace a hung node after packets were lost, or on a busy machine | a review | **open** | `TestAHungNodeIsReplacedInTwoSecondsAfterLossOrOnABusyMachine` |
+| [7996](7996-a-receivers-wallet-hides-a-payment.md) | A | After `relay ledger waive --unknown-keys`, a receiver's wallet that hides a lost payment can have it paid again | a review (K5) | **open** | `TestAKeyPaysOnceThoughItsReceiversWalletHidesItAfterAWaiver` |
 
 <!-- lab/bugs/list ends here. -->
