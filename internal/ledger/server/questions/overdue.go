@@ -21,6 +21,8 @@ const (
 	AskAgain   = 500 * time.Millisecond
 	askEach    = 2 * time.Millisecond
 	askAtLeast = 3 * time.Second
+	// One that has answered nothing for stalledAfter is behind. A message from every ledger in every round would keep it so, and it gets one in stalledGap.
+	stalledAfter, stalledGap = 2 * time.Second, 250 * time.Millisecond
 	// A committee that has answered nothing for silentAfter may never answer. Until it does, it gets only a few repeats at a time.
 	silentAfter = 10 * time.Second
 	// After desertedAfter other notaries are asked too, since any that is given a copy of its closings can answer.
@@ -40,6 +42,7 @@ type questions struct {
 	repeats   node.Timers[*question]
 	heard     protocol.Instant // When it last answered, or had nothing to answer.
 	repeated  protocol.Instant
+	asked     protocol.Instant
 	deserted  bool
 	alarmed   bool // An escrow has been found stranded.
 }
@@ -75,8 +78,23 @@ func (qs *questions) idle() bool { return len(qs.open) == 0 && qs.waiting.Len() 
 
 func (qs *questions) silent(now protocol.Instant) bool { return now.Sub(qs.heard) > silentAfter }
 
+// rested is when the committee may be sent anything more.
+func (qs *questions) rested(now protocol.Instant) protocol.Instant {
+	if len(qs.open) > 0 && now.Sub(qs.heard) > stalledAfter {
+		return qs.asked.Add(stalledGap)
+	}
+	return 0
+}
+
 // next is when take may next return something, or zero.
 func (qs *questions) next(now protocol.Instant) protocol.Instant {
+	if due := qs.due(now); due != 0 {
+		return max(due, qs.rested(now))
+	}
+	return 0
+}
+
+func (qs *questions) due(now protocol.Instant) protocol.Instant {
 	switch next := qs.repeats.Next(); {
 	case qs.stirred && qs.waiting.Len() > 0:
 		return now
@@ -92,7 +110,11 @@ func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) boo
 	if len(qs.open) == 0 {
 		qs.heard = now
 	}
+	if now < qs.rested(now) {
+		return nil, nil
+	}
 	for _, q := range append(qs.fresh(now, held, r), qs.overdue(now)...) {
+		qs.asked = now
 		owed := qs.room.Held(q.payer) + qs.waiting.Len(q.path...)
 		wait := max(AskAgain, askEach*time.Duration(len(qs.open)), now.Sub(q.Terms.Deadline))
 		due := now.Add(min(wait, askAtLeast))
