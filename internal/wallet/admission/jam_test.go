@@ -19,6 +19,7 @@ type crowd struct {
 	dice    *rand.Rand
 	trips   []*trip
 	starved bool // Other programs have the CPU.
+	apart   bool // The wallet has a machine to itself, and the full ones are the notaries'.
 }
 
 const (
@@ -54,7 +55,11 @@ func (c *crowd) offer(d time.Duration) *tally {
 	for end := c.now.Add(d); c.now < end; c.now = c.now.Add(crowdTick) {
 		took := c.took()
 		c.advance(took)
-		g.Step(node.Strain(took / 200))
+		if c.apart {
+			g.SetNotariesBehind(took > time.Second)
+		} else {
+			g.Step(node.Strain(took / 200))
+		}
 		if c.dice.Float64() < crowdDemand*crowdTick.Seconds() {
 			c.order(t)
 		}
@@ -104,16 +109,19 @@ func (c *crowd) advance(took time.Duration) {
 }
 
 func TestSparseLanesDoNotKeepAFullMachineLate(t *testing.T) {
-	c := newCrowd()
-	before := c.offer(10 * time.Second)
-	c.offer(time.Second)
-	c.starved = true
-	c.offer(5 * time.Second)
-	c.starved = false
-	c.offer(15 * time.Second)
-	after := c.offer(10 * time.Second)
-	c.offer(time.Second)
-	if before.prompt != before.ordered || after.prompt < after.ordered*9/10 {
-		t.Errorf("before it was starved, %v; and from 15 s after, %v", before, after)
+	for _, apart := range []bool{false, true} {
+		c := newCrowd()
+		c.apart = apart
+		before := c.offer(10 * time.Second)
+		c.offer(time.Second)
+		c.starved = true
+		c.offer(5 * time.Second)
+		c.starved = false
+		c.offer(15 * time.Second)
+		after := c.offer(10 * time.Second)
+		c.offer(time.Second)
+		if before.prompt != before.ordered || after.prompt < after.ordered*9/10 {
+			t.Errorf("apart %v: before it was starved, %v; and from 15 s after, %v", apart, before, after)
+		}
 	}
 }

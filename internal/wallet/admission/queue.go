@@ -110,8 +110,8 @@ func (g *Gate[P]) Next(now protocol.Instant) (payment P, ok bool) {
 		g.movers++
 	}
 	p.moving, g.moving = true, g.moving+1
+	g.enterJam(now)
 	g.take(now, p)
-	g.jam.entered = now
 	g.through.Push(entrant[P]{p, now})
 	g.review(a)
 	return p.payment, true
