@@ -51,9 +51,6 @@ func TestFewAnswersAreRepeatedToNotariesThatAreBehind(t *testing.T) {
 	if c.At(submitAtLeast + time.Second); len(submitted(c)) == 0 || len(submitted(c)) > answers/3 {
 		t.Errorf("%d are repeated", len(submitted(c)))
 	}
-	if c.At(submitAtLeast + 3*time.Second); len(submitted(c)) > 3 {
-		t.Errorf("%d more are repeated in two seconds", len(submitted(c)))
-	}
 	c.Step(clock.Add(2*submitAtLeast), "N", &protocol.Charters{})
 	if c.At(2 * submitAtLeast); len(submitted(c)) < answers/2 {
 		t.Errorf("only %d are, once they have caught up", len(submitted(c)))

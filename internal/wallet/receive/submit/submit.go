@@ -81,11 +81,7 @@ func (d *Desk) Add(now protocol.Instant, answer *protocol.Response, repeat bool)
 
 // MayRepeat reports whether an answer that was last sent at some time may go again.
 func (d *Desk) MayRepeat(now, sent protocol.Instant, pressing bool) bool {
-	behind, cost := d.market.NotariesBehind(), 1
-	if behind {
-		cost = repeatRate // One a second. Each is a batch to check, and all wallets' together would outnumber the new ones.
-	}
-	return d.market.NotaryNews() >= sent || d.repeats.Allow(now, "", cost) || pressing && !behind
+	return d.market.NotaryNews() >= sent || d.repeats.Allow(now, "", 1) || pressing && !d.market.NotariesBehind()
 }
 
 // Charge counts some answers against the notaries' limits.
