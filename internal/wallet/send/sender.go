@@ -216,6 +216,7 @@ func (s *Sender) Followed(cursor uint64) {
 func (s *Sender) Ready() protocol.Instant {
 	s.Submit()
 	s.followEra()
+	s.gate.SetSyncTime(s.home.SyncTime())
 	s.gate.EndRound(s.now)
 	s.shed()
 	s.tellKept()

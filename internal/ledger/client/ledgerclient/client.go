@@ -48,7 +48,8 @@ type Client struct {
 	unsure  flow.Queue[uint64] // Such claims, by member, once their pause is over.
 	resumed protocol.Instant   // When some of those were last repeated.
 	line    line
-	beat    protocol.Beat // The leader's, if it has told us.
+	beat    protocol.Beat  // The leader's, if it has told us.
+	syncs   protocol.Syncs // Likewise.
 	hurry   flow.Hurry
 	gauge   gauge
 	fence   fence
@@ -152,6 +153,10 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 	case *protocol.Beat:
 		if from == c.leader {
 			c.beat = *m
+		}
+	case *protocol.Syncs:
+		if from == c.leader {
+			c.syncs = *m
 		}
 	case *protocol.Taken:
 		if from == c.leader {
