@@ -17,7 +17,7 @@ The first and last rows are tested, and the others are reasoned.
 
 ## Choices
 
-**The wait has an end.** Outcomes reach webhooks and a bank's core in the ledger's order, so each waits for those before it. An origin that dies delays them all once, by 3 s. A hostile one can do so for as long as it goes on paying. It cannot slow their rate.
+**The wait has an end.** Outcomes reach Open Payments and a bank's core in the ledger's order, so each waits for those before it. An origin that dies delays them all once, by 3 s. A hostile one can do so for as long as it goes on paying. It cannot slow their rate. [Webhooks do not wait](bugs/8000-a-silent-origin-delays-every-webhook.md) for each other.
 
 **The origin syncs only when it is asked,** and at most 50 times a second. A disk that has failed does not keep it from answering. No money waits for any of this.
 

@@ -69,6 +69,8 @@ func (s *Source) Began() uint64 {
 // A Tail has the outcomes beyond some cursor, as they come.
 type Tail struct {
 	After uint64
+	// Ahead, if it is set before Drain, is given outcomes that must wait for an earlier one. Each comes again in its turn.
+	Ahead func([]client.Event)
 
 	source *Source
 	keep   func(*client.Payment) bool
@@ -77,6 +79,7 @@ type Tail struct {
 	// These are guarded by the source's lock.
 	begun, broken bool
 	queued        []client.Event
+	seen          int // So many of those were there at the last take.
 	taken         uint64
 }
 
@@ -118,6 +121,7 @@ func (t *Tail) queue(e client.Event) {
 		t.broken, t.queued = true, nil
 	default:
 		t.queued = append(t.queued, e)
+		t.news.Ring()
 	}
 }
 
@@ -158,7 +162,7 @@ func (t *Tail) Drain(ctx context.Context, take Take) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		ended, through, whole := t.take()
+		ended, early, through, whole := t.take()
 		if !whole {
 			return nil
 		}
@@ -168,26 +172,29 @@ func (t *Tail) Drain(ctx context.Context, take Take) error {
 			}
 			last = through
 		}
+		if len(early) > 0 && t.Ahead != nil {
+			t.Ahead(early)
+		}
 	}
 	return ctx.Err()
 }
 
-// take leaves those that the ledger has sent ahead of their turn.
-func (t *Tail) take() (ended []client.Event, through uint64, whole bool) {
+// take leaves those that the ledger has sent ahead of their turn. It returns them as early, the first time.
+func (t *Tail) take() (ended, early []client.Event, through uint64, whole bool) {
 	t.source.mu.Lock()
 	t.taken = max(t.taken, t.source.place.Through)
 	var ahead []client.Event
-	for _, e := range t.queued {
+	for i, e := range t.queued {
 		if e.Cursor <= t.taken {
 			ended = append(ended, e)
-		} else {
-			ahead = append(ahead, e)
+		} else if ahead = append(ahead, e); i >= t.seen {
+			early = append(early, e)
 		}
 	}
-	t.queued, through, whole = ahead, t.taken, !t.broken
+	t.queued, t.seen, through, whole = ahead, len(ahead), t.taken, !t.broken
 	t.source.mu.Unlock()
 	slices.SortStableFunc(ended, func(a, b client.Event) int { return cmp.Compare(Position(&a), Position(&b)) })
-	return slices.CompactFunc(ended, func(a, b client.Event) bool { return Position(&a) == Position(&b) }), through, whole
+	return slices.CompactFunc(ended, func(a, b client.Event) bool { return Position(&a) == Position(&b) }), early, through, whole
 }
 
 // Position orders outcomes. A payment between two of a wallet's customers has two with one cursor, the incoming one second.

@@ -46,17 +46,23 @@ type courier struct {
 
 	mu           sync.Mutex
 	owed         *owed.Set
-	known        uint64               // Every outcome below this position has been handed over, or is for the passes to read.
-	inHand       map[uint64]time.Time // By position, when each ended.
-	fresh, again flow.Room            // By sender.
-	oldest       time.Time            // When the oldest outcome ended that has been set aside, as far as the last pass knew.
+	known        uint64              // Every outcome below this position has been handed over, or is for the passes to read.
+	inHand       map[uint64]delivery // By position.
+	fresh, again flow.Room           // By sender.
+	oldest       time.Time           // When the oldest outcome ended that has been set aside, as far as the last pass knew.
+}
+
+// A delivery is an outcome that is being posted.
+type delivery struct {
+	ended time.Time
+	lead  owed.Span // What is no longer owed if it succeeds.
 }
 
 func newCourier(endpoint *webhook.Endpoint, source *outcomes.Source, rows *state.Store, names naming, set *owed.Set) *courier {
 	return &courier{
 		endpoint: endpoint, source: source, rows: rows, names: names, owed: set,
 		changed: node.NewBell(), setAside: node.NewBell(), freed: node.NewBell(),
-		inHand: map[uint64]time.Time{}, fresh: flow.Room{Size: maxFresh}, again: flow.Room{Size: maxAgain},
+		inHand: map[uint64]delivery{}, fresh: flow.Room{Size: maxFresh}, again: flow.Room{Size: maxAgain},
 	}
 }
 
@@ -86,6 +92,7 @@ func (c *courier) follow(ctx context.Context) {
 		c.first = false
 		c.mu.Unlock()
 		c.setAside.Ring()
+		tail.Ahead = func(early []client.Event) { c.takeEarly(ctx, early) }
 		_ = tail.Drain(ctx, func(ended []client.Event, _ uint64) error { // It fails only when ctx ends.
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -102,17 +109,38 @@ func (c *courier) follow(ctx context.Context) {
 func (c *courier) takeFresh(ctx context.Context, e *client.Event) {
 	lead := owed.Span{From: c.known, To: outcomes.Position(e) + 1}
 	c.known = lead.To
-	switch {
+	switch d, inHand := c.inHand[lead.To-1]; {
+	case inHand:
+		c.inHand[lead.To-1] = delivery{d.ended, lead}
 	case !c.owed.Has(lead.To - 1):
+		c.owed.Remove(lead)
+		c.changed.Ring()
 	case c.fresh.Fits(e.Payment.Sender, 1):
-		c.post(ctx, *e, lead, &c.fresh, func(delivered bool) {
-			if !delivered {
-				c.putAside(e)
-			}
-		})
+		c.postFresh(ctx, e, lead)
 	default:
 		c.putAside(e)
 	}
+}
+
+// takeEarly posts outcomes before their turn, since a universal payment's origin can hold up its own for seconds.
+// Any that it leaves, or that fails, is still owed when its turn comes.
+func (c *courier) takeEarly(ctx context.Context, early []client.Event) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range early {
+		position := outcomes.Position(&early[i])
+		if _, inHand := c.inHand[position]; !inHand && c.owed.Has(position) && c.fresh.Fits(early[i].Payment.Sender, 1) {
+			c.postFresh(ctx, &early[i], owed.Span{From: position, To: position + 1})
+		}
+	}
+}
+
+func (c *courier) postFresh(ctx context.Context, e *client.Event, lead owed.Span) {
+	c.post(ctx, *e, lead, &c.fresh, func(delivered bool) {
+		if !delivered {
+			c.putAside(e)
+		}
+	})
 }
 
 func (c *courier) putAside(e *client.Event) {
@@ -131,7 +159,7 @@ func earlier(a, b time.Time) time.Time {
 func (c *courier) post(ctx context.Context, e client.Event, lead owed.Span, room *flow.Room, done func(delivered bool)) {
 	position := lead.To - 1
 	room.Take(e.Payment.Sender, 1)
-	c.inHand[position] = e.Payment.Updated
+	c.inHand[position] = delivery{e.Payment.Updated, lead}
 	c.posting.Go(func() {
 		m := c.names.message(&e)
 		if m.Tries = freshTries; room == &c.again {
@@ -143,11 +171,11 @@ func (c *courier) post(ctx context.Context, e client.Event, lead owed.Span, room
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		room.Free(e.Payment.Sender, 1)
-		delete(c.inHand, position)
 		if delivered {
-			c.owed.Remove(lead)
+			c.owed.Remove(c.inHand[position].lead)
 			c.changed.Ring()
 		}
+		delete(c.inHand, position)
 		done(delivered)
 	})
 }
@@ -204,8 +232,8 @@ func (c *courier) owedSince() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	oldest := c.oldest
-	for _, ended := range c.inHand {
-		oldest = earlier(oldest, ended)
+	for _, d := range c.inHand {
+		oldest = earlier(oldest, d.ended)
 	}
 	return oldest
 }

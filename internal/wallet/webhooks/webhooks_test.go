@@ -132,6 +132,52 @@ func (r *rig) owed() (count int) {
 	return count
 }
 
+// The wallet holds its place before a universal payment whose origin is silent.
+func TestAnOutcomeThatIsHeldUpDelaysNoOther(t *testing.T) {
+	for _, crashes := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			ended := func(cursor uint64, sender string) client.Event {
+				return client.Event{Cursor: cursor, Payment: client.Payment{State: client.Paid, Key: "k", Sender: sender, Memo: fmt.Sprint(cursor), Updated: time.Now()}}
+			}
+			held, taken, failing := ended(3, "B:held"), ended(6, "C:taken"), ended(9, "C:failing")
+			r.answerWith(func(sender string) (int, string) {
+				if sender == failing.Payment.Sender {
+					return 500, ""
+				}
+				return http.StatusOK, ""
+			})
+			r.source.Notify([]any{wallet.Place{Through: 2, Furthest: 9}})
+			time.Sleep(time.Second)
+			for range 2 { // A repeat of an order is told again.
+				r.source.Notify([]any{wallet.Outcome(taken), wallet.Outcome(failing)})
+				time.Sleep(100 * time.Millisecond)
+			}
+			r.mu.Lock()
+			if n := r.delivered["6"]; n != 1 {
+				t.Errorf("an outcome behind one that is held up has been delivered %d times", n)
+			}
+			r.history = []client.Event{held, taken, failing}
+			r.mu.Unlock()
+			if crashes {
+				r.crash()
+				r.start()
+			} else {
+				r.source.Notify([]any{wallet.Outcome(held), wallet.Place{Through: 9, Furthest: 9}})
+			}
+			r.expect(100*time.Millisecond, failing.Payment.Sender)
+			r.answerWith(nil)
+			r.expect(time.Minute, "")
+			c := r.poster.courier.Load()
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if first := c.owed.Next(0); first.From <= outcomes.Position(&failing) {
+				t.Errorf("the positions %v are still owed", first)
+			}
+		})
+	}
+}
+
 func TestOutcomesThatFailAreSetAsideAndTheRestGoOn(t *testing.T) {
 	slow.Medium(t)
 	for name, status := range map[string]int{"rejected": 422, "an error": 500, "no answer": 0} {
