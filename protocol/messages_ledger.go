@@ -76,10 +76,12 @@ type Request struct {
 	Within time.Duration
 	Term   uint64 // The caller's, from Lead, if its command is Fenced. Zero if it asks for no fence.
 	Kept   bool   // The caller keeps this Prepare until it is answered, so its stream may name the escrow by the tag.
+	// Again says of a wallet's Void that its own record has the order as refunded. A ledger that has lost that end may then take it, though a connector has paid out.
+	Again bool
 }
 
 func (m *Request) Code(c *wire.Coder) {
-	c.Fields(&m.Tag, wire.Message(&m.Body), &m.Within, &m.Term, &m.Kept)
+	c.Fields(&m.Tag, wire.Message(&m.Body), &m.Within, &m.Term, &m.Kept, &m.Again)
 }
 
 // A Reply answers the Request with the same Tag. A command's reply follows its
