@@ -43,7 +43,7 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request, known book.Known, 
 	if again, ok := m.Body.(*protocol.Reinstate); ok && refusal == protocol.OK && l.book.EvadesFreeze(again) {
 		refusal = protocol.Busy // A true hop must come again, since nothing holds its key.
 	}
-	if refusal == protocol.OK && (l.doubtsOrder(c, m.Body) || l.dismissesEarly(m.Body)) {
+	if refusal == protocol.OK && (l.doubtsOrder(c, m) || l.dismissesEarly(m.Body)) {
 		refusal = protocol.Unavailable
 	}
 	if refusal == protocol.OK {

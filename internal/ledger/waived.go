@@ -39,7 +39,11 @@ func (r *Replica) doubtsKey(keyTime protocol.Instant) bool {
 
 // doubtsSlot also knows the keys of payments that had no stub, as far as their connectors do.
 func (r *Replica) doubtsSlot(s protocol.Slot) bool {
-	return r.doubtsKey(s.Time) || r.book.Breaks().PaidOut(r.ledger.ID, s, func(id protocol.EscrowID) bool { return r.book.Escrow(id, false) == nil })
+	return r.doubtsKey(s.Time) || r.paidOut(s)
+}
+
+func (r *Replica) paidOut(s protocol.Slot) bool {
+	return r.book.Breaks().PaidOut(r.ledger.ID, s, func(id protocol.EscrowID) bool { return r.book.Escrow(id, false) == nil })
 }
 
 // keysFound reports whether every key that has reached a receiver has been brought back without the connectors.
@@ -68,12 +72,13 @@ func (r *Replica) askedForStubs() []string {
 func (r *Replica) lostUnmarked() bool { return r.book.History().LostEarlier(0) && r.book.Pooled() }
 
 // doubtsOrder reports whether a wallet's command would begin or end an attempt under such a key. A repeat is still told what is in its slot.
-func (l *leader) doubtsOrder(c *caller, command wire.Value) bool {
-	if m, prepares := command.(*protocol.Prepare); prepares && l.lostUnmarked() { // The ledger may have opened before it had the pool again.
+func (l *leader) doubtsOrder(c *caller, r *protocol.Request) bool {
+	if m, prepares := r.Body.(*protocol.Prepare); prepares && l.lostUnmarked() { // The ledger may have opened before it had the pool again.
 		return l.book.Escrow(m.On(l.ledger.ID), false) == nil
 	}
-	slot := orderSlot(c, command)
-	return slot != nil && l.doubtsSlot(*slot) && l.book.Escrow(slot.On(l.ledger.ID), false) == nil
+	slot := orderSlot(c, r.Body)
+	_, ends := r.Body.(*protocol.Void)
+	return slot != nil && (l.doubtsKey(slot.Time) || !(ends && r.Again) && l.paidOut(*slot)) && l.book.Escrow(slot.On(l.ledger.ID), false) == nil
 }
 
 // orderSlot is nil unless a command is the wallet's, and prepares or ends a customer's order.

@@ -91,7 +91,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.market.Payee, w.market.Payer = w.sender.ExpectToPay, postbox.Expect
 	w.equip(c)
 	w.sender.Originals, w.sender.Claim, w.sender.PaidOut = w.receiver.Received, w.claimFor, w.replays.PaidOut
-	w.sender.WhenSynced = w.replays.Signatures.WhenSynced
+	w.sender.WhenSynced, w.sender.ToldRefunded = w.replays.Signatures.WhenSynced, w.replays.ToldRefunded
 	w.sender.EndedMeanwhile = func(e *protocol.Escrow) {
 		w.replays.Signatures.Note(w.home.Client, e, e.Terms.ID())
 		w.replays.NoteEnd(e)

@@ -56,7 +56,7 @@ func TestARefundedOrderIsNotChargedAfterARestore(t *testing.T) {
 				d.do("A", &protocol.Settle{Break: x.ID(), Dismiss: x.Kind == protocol.InDoubt})
 			}
 			d.runUntil(d.now.Add(10 * time.Second))
-			if charged, told := customerBalance-d.available("A", "1"), d.stateOf(o); charged != 0 || told == client.Paid || told == client.Pending {
+			if charged, told := customerBalance-d.available("A", "1"), d.stateOf(o); charged != 0 || told != client.Refunded {
 				t.Errorf("with a backup at %v, a sender that was told refunded lacks %d, and is told %q", backUp, charged, told)
 			}
 		})

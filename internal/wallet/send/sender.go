@@ -42,6 +42,8 @@ type Sender struct {
 	PaidOut func(receiver string, first *protocol.Prepare, hops []protocol.Hop, signature protocol.Signature)
 	// WhenSynced, which must be set, calls done once our disk has the signatures of the first hops that Changed has been given.
 	WhenSynced func(done func())
+	// ToldRefunded, if set, reports whether our own record has a slot's order as refunded, though its receiver may have been paid.
+	ToldRefunded func(protocol.Slot) bool
 	// EndedMeanwhile, if set, is given each executed or voided slot that a sweep reads. The stream may never have shown it.
 	EndedMeanwhile func(*protocol.Escrow)
 	// Quotes prices the orders that it would take.

@@ -158,7 +158,11 @@ func (s *Sender) void(p *payment) {
 	if p.unattended || p.keeping >= writing && !p.awaitsRow || p.locksLeft && p.saved == nil {
 		void.Deadline = min(cmp.Or(p.slot.Time, s.now), s.now)
 	}
-	s.home.Request(void, p.ticket().reply(s.voided))
+	if s.ToldRefunded != nil && s.ToldRefunded(p.slot) {
+		s.home.VoidAgain(s.now, void, p.ticket().reply(s.voided))
+	} else {
+		s.home.Request(void, p.ticket().reply(s.voided))
+	}
 }
 
 func (s *Sender) voidLater(p *payment) {

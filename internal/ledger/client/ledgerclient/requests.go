@@ -59,6 +59,7 @@ type request struct {
 	place    uint64 // In the line's window, when it was last sent. Zero if it went past that.
 	held     bool   // It waits for room in the line.
 	pressing bool   // It need not: see overtakes.
+	again    bool   // See protocol.Request.
 
 	// If it began as a Prepare:
 	prepare *protocol.Prepare
@@ -84,6 +85,11 @@ func (c *Client) DoInEra(now protocol.Instant, body wire.Value, done func(*proto
 // DoInEraFor is DoInEra for a party.
 func (c *Client) DoInEraFor(now protocol.Instant, party Party, body wire.Value, done func(*protocol.Reply)) {
 	c.enqueue(now, &request{body: body, party: party, waiter: callback(done), era: c.Era()})
+}
+
+// VoidAgain is Do for the end of an order that our own record has as refunded.
+func (c *Client) VoidAgain(now protocol.Instant, void *protocol.Void, done func(*protocol.Reply)) {
+	c.enqueue(now, &request{body: void, party: Party{Account: void.Payer}, waiter: callback(done), again: true})
 }
 
 // DoFor is Submit with a function for its waiter.
@@ -196,7 +202,7 @@ func (c *Client) send(r *request) {
 	}
 	*m = protocol.Request{
 		Tag: r.tag<<turnBits | uint64(uint8(c.turn)), Body: r.body, Within: r.within, Term: c.fence.termFor(r),
-		Kept: r.body == wire.Value(r.prepare) && c.reader.Places > 0,
+		Kept: r.body == wire.Value(r.prepare) && c.reader.Places > 0, Again: r.again,
 	}
 	c.transmit(r, m)
 	if w, ok := r.waiter.(Departer); ok {

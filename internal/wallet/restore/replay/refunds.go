@@ -13,10 +13,11 @@ import (
 // A universal order can end as refunded though its receiver was paid, and as paid though a later hop was refunded.
 // So no other ledger shows what its sender was told. We go by our own record of that, and a final answer outlasts a restore.
 
-// maxRefunds is how many are remembered at least. Only an order that stalled, or that met a restore, is among them.
-const maxRefunds = 1 << 16
+// maxRefunds is how many IDs are remembered at least, of which each order has two. Only an order that stalled, or that met a restore, is among them.
+const maxRefunds = 1 << 17
 
 // Refunds are the last attempts of universal orders that ended as refunded, and whose receivers may have been paid.
+// Each is followed by the ID of its order's first slot.
 type Refunds struct {
 	localcopy.Jotter
 	told flow.Recent[protocol.PaymentID, bool]
@@ -34,11 +35,21 @@ func (r *Refunds) Open(c *config.Node, disk vfs.FS) {
 // NoteEnd takes any escrow of our ledger's.
 func (d *Desk) NoteEnd(e *protocol.Escrow) {
 	if id, refunded := d.origin.RefundedInDoubt(e); refunded && !d.Refunds.told.Get(id) {
-		d.Refunds.told.Put(id, true)
-		d.Refunds.Add(id[:])
+		for _, id := range []protocol.PaymentID{id, d.orderOf(e.Slot)} {
+			d.Refunds.told.Put(id, true)
+			d.Refunds.Add(id[:])
+		}
 		d.Refunds.WhenSynced(func() {})
 	}
 }
+
+func (d *Desk) orderOf(slot protocol.Slot) protocol.PaymentID {
+	slot.Attempt = 0
+	return protocol.PaymentID(slot.On(d.home))
+}
+
+// ToldRefunded reports whether the order under a slot's key is among the Refunds.
+func (d *Desk) ToldRefunded(slot protocol.Slot) bool { return d.Refunds.told.Get(d.orderOf(slot)) }
 
 // ifToldRefunded says whether an attempt's order has ended so. Our ledger has any such end that came after its restore.
 func (d *Desk) ifToldRefunded(party ledgerclient.Party, first *protocol.Prepare, done func(bool)) {
