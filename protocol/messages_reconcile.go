@@ -28,8 +28,8 @@ func init() {
 	wire.Register[WantSpare](175)
 }
 
-// MaxStub bounds a route's stub.
-const MaxStub = 900
+// MaxStub bounds a route's stub. It has room for the longest order, quote and route, since a restore cannot find the key of a payment that has none.
+const MaxStub = 3584
 
 // Suspense names the operator's account from which breaks are settled.
 const Suspense = "suspense"

@@ -63,7 +63,7 @@ func (p *Postbox) Attempt(plan *Plan) *Attempt {
 		a.Route.Stub = plan.Stub.Seal(a.ID)
 	}
 	if len(a.Route.Stub) > MaxStub {
-		a.Route.Stub = nil // The payment can do without, and is a break if its first hop is lost.
+		a.Route.Stub = nil // No order that our wallet takes is so long.
 	}
 	route := a.Route
 	for i := range plan.Legs {

@@ -6,7 +6,7 @@
 - Found by: a review (K5)
 - Tests: `TestAKeyPaysOnceThoughTheOperatorOpensWithAnUntracedPayment`, `TestAKeyWithNoStubStaysUnavailableThoughTheOperatorOpensItsLedger`
 
-**How it shows.** This is what [6050](6050-unknown-keys-lets-a-key-pay-again.md) left. A payment has no stub if it is from before release 4.0, or if its order is too long for one. A stub cannot be read if the wallet has lost its keys. The ledger lists such a payment by its ID, and stays shut. After the waiver its order is repeated, and the receiver has 200 for an order of 100.
+**How it shows.** This is what [6050](6050-unknown-keys-lets-a-key-pay-again.md) left. A payment has no stub if it is from before release 4.0, or if an earlier release found its order [too long for one](8002-a-long-order-has-no-stub.md). A stub cannot be read if the wallet has lost its keys. The ledger lists such a payment by its ID, and stays shut. After the waiver its order is repeated, and the receiver has 200 for an order of 100.
 The same holds for a bank's postings, if the backup is from before format 4.3.
 
 **Cause.** Only the lost first hop and the stub name the key. The first connector's note has the ID of that slot, and no later hop has even that.
@@ -15,4 +15,4 @@ The same holds for a bank's postings, if the backup is from before format 4.3.
 
 **Cost.** Sixteen hashes for each order of an account that such a break names. If one names no account, since its connector locked early, that goes for every account.
 
-**What to try.** Let no order go without a stub: a short one with just the account and the key's digest would always fit. That leaves lost keys and the payments of earlier releases. To refuse every key with no time for good would end those too, and payrolls and Open Payments with them. Neither has been built.
+**What to try.** To refuse every key with no time for good would end this, and payrolls and Open Payments with it.

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/workload"
+	"example.com/relay/protocol"
 )
 
 // Only the receiver's wallet can show the payment. While that is down too, no old key pays.
@@ -66,6 +69,44 @@ func TestAKeyWithNoStubStaysUnavailableThoughTheOperatorOpensItsLedger(t *testin
 			}
 			if fresh.answer == nil || fresh.answer.State != client.Paid {
 				t.Errorf("in %s mode a new order is told %+v", mode, fresh.answer)
+			}
+		})
+	}
+}
+
+// It has a quote, and the longest names, key and memo.
+func TestALongOrderIsPutBackFromItsLastHop(t *testing.T) {
+	for _, mode := range bothModes {
+		attack(t, func(d *disaster) {
+			long := strings.Repeat("n", protocol.MaxName)
+			for _, ledger := range []string{"A", "C"} {
+				d.do(ledger, &protocol.Open{Account: long, Owner: d.named[ledger+"/wallet"].Identity()})
+			}
+			d.do("A", &protocol.Transfer{Slot: protocol.SlotOf(protocol.Mint, "funds"), Payee: long, Amount: 1000})
+			o := d.send(2*time.Second, mode, workload.Accept, 5*time.Minute)
+			o.Sender, o.Receiver, o.Key, o.Memo = "A:"+long, "C:"+long, strings.Repeat("k", 128), strings.Repeat("m", protocol.MaxMemo)
+			d.byKey[o.Key], d.byKey[o.Memo] = o, o
+			d.at(1900*ms, func() {
+				d.walletFor(o.Sender).call(func(_ *process, core *wallet.Wallet) {
+					q, refusal := core.Quote(o.Order)
+					if refusal != nil {
+						t.Errorf("set-up: %v", refusal)
+					}
+					o.Quote, o.Amount, o.MaxCost = q.ID, 0, 0
+				})
+			})
+			d.lose("A", time.Second, 7*time.Second, time.Second)
+			d.lose("B", time.Second, 7*time.Second, time.Second)
+			if d.runUntil(d.now.Add(6 * time.Second)); o.answer == nil || o.answer.State != client.Paid {
+				t.Fatalf("set-up: the sender was told %+v, %v", o.answer, o.refusal)
+			}
+			first := o.answer.ID
+			d.runUntil(d.now.Add(time.Minute))
+			o.answer = nil
+			d.order(o)
+			d.runUntil(d.now.Add(time.Minute))
+			if got := d.available("C", long); got != 100 || o.answer == nil || o.answer.ID != first || d.available("A", long) > 900 {
+				t.Errorf("in %s mode its receiver has %d and its sender %d, and a repeat is told %+v", mode, got, d.available("A", long), o.answer)
 			}
 		})
 	}

@@ -5,10 +5,12 @@ import (
 	"encoding/hex"
 	"errors"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/accounts/fees"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -84,6 +86,29 @@ func TestANoteAndAStubAreReadAsTheyWereWritten(t *testing.T) {
 				t.Errorf("%s: the stub of %+v is read as %+v", name, want, got)
 			}
 		}
+	}
+}
+
+// Every field is as long as it can be written, so no order that a wallet takes is longer.
+func TestTheLongestOrderFitsInAStub(t *testing.T) {
+	const most = -1 << 62
+	name := func(letter string) string { return strings.Repeat(letter, protocol.MaxName) }
+	full := protocol.Hash(bytes.Repeat([]byte{1}, len(protocol.Hash{})))
+	n := &Note{
+		Order: Order{
+			Key: strings.Repeat("k", 128), Sender: name("s"), Receiver: protocol.Address{Ledger: name("l"), Account: name("r")}, Amount: most, MaxCost: most,
+			MaxLock: most, Mode: client.Universal, Deadline: most, Memo: strings.Repeat("m", protocol.MaxMemo), Urgency: most,
+		},
+		Deal:     &Deal{Tariff: fees.Tariff{Fixed: most, BasisPoints: 1 << 63, Most: most}, Original: protocol.EscrowID(full)},
+		Deadline: deadline, MaxLock: most + 1, Nonce: full, Early: 0xff, Prices: make([]byte, protocol.MaxStub), Grant: protocol.Grant{From: most, Until: most},
+	}
+	n.Order.SetOptions(Options{FixedSend: true, Quote: strings.Repeat("q", maxBareID), Returns: protocol.PaymentID(full), Private: full})
+	for i := range protocol.MaxHops {
+		n.Hops = append(n.Hops, protocol.Hop{Ledger: name("h"), Payee: name(string(rune('a' + i))), Amount: most, Expiry: most})
+	}
+	sealed, grant := new(Writer).Stub(protocol.MaxAttempts-1, n)
+	if size := protocol.TagSize + len(sealed) + len(grant); size > protocol.MaxStub {
+		t.Errorf("its stub has %d bytes", size)
 	}
 }
 
