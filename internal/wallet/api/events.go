@@ -75,6 +75,7 @@ type telling struct {
 	out     *stream
 	ticks   <-chan time.Time
 	to      *follower
+	since   uint64 // See noteHolder.
 }
 
 func (t *telling) run(after uint64) (err error) {
@@ -83,6 +84,7 @@ func (t *telling) run(after uint64) (err error) {
 		return cmp.Or[error](r.spend(callCost), wallet.Refuse(protocol.Busy, "too many streams are open"))
 	}
 	defer t.feed.leave(t.to)
+	t.noteHolder()
 	if r.query("tickets") == "true" {
 		t.feed.giveTickets(t.to)
 		t.core.gauge.TicketHolders.Add(1)
@@ -183,7 +185,7 @@ func (s *server) open(r *request) (opening, error) {
 func (t *telling) live() error {
 	ctx := t.request.Context()
 	for {
-		events, err := t.feed.take(t.to)
+		events, err := t.take()
 		if err == nil {
 			err = t.pay(len(events))
 		}
@@ -319,7 +321,7 @@ func (t *telling) replay(told uint64, start opening) error {
 
 // attend tells the feed's news during a replay, and puts its outcomes by.
 func (t *telling) attend(outcomes *[]news) error {
-	events, err := t.feed.take(t.to)
+	events, err := t.take()
 	events = slices.DeleteFunc(events, func(e news) bool {
 		if e.Payment.State.Final() {
 			*outcomes = append(*outcomes, e)

@@ -34,6 +34,7 @@ type news struct {
 	*client.Event
 	ticket  *wallet.Ticket
 	receipt *receipt.Draft
+	change  uint64 // Its cursor in the ledger's history, unless zero.
 }
 
 type follower struct {
@@ -74,7 +75,7 @@ func (f *feed) publish(items []any) {
 
 func (f *feed) hand(e *wallet.Event, customer string) {
 	for _, to := range f.followers[customer] {
-		f.add(to, news{Event: &e.Event, receipt: e.Receipt})
+		f.add(to, news{Event: &e.Event, receipt: e.Receipt, change: e.Change})
 	}
 }
 

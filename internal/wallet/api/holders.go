@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"example.com/relay/client"
@@ -45,6 +46,24 @@ func (r *request) since() (uint64, error) {
 		return 0, refusal
 	}
 	return holders.Since(rows, account), nil
+}
+
+// noteHolder keeps the last cursor of an earlier holder's, for a stream that may outlast the rows.
+func (t *telling) noteHolder() {
+	if _, account, _ := strings.Cut(t.request.customer, ":"); account != "" {
+		if rows := t.request.rows.Peek(); rows.Now() != 0 {
+			t.since = holders.Since(rows, account)
+		}
+	}
+}
+
+// take is the feed's, without an earlier holder's outcomes. The news of one may be held up until the account has changed hands.
+func (t *telling) take() ([]news, error) {
+	events, err := t.feed.take(t.to)
+	if t.noteHolder(); t.since != 0 {
+		events = slices.DeleteFunc(events, func(e news) bool { return e.Payment.State.Final() && e.change != 0 && e.change <= t.since })
+	}
+	return events, err
 }
 
 var errCatchingUp = wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger")

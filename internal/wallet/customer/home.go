@@ -88,7 +88,7 @@ func (h *Home) Announce(e *protocol.Escrow, view client.Payment) {
 // Tell is Announce for an event that has all but its cursor, and must not be changed afterwards. A customer resumes
 // from the highest cursor that it has seen, so a change that has come before its turn must not move that.
 func (h *Home) Tell(e *protocol.Escrow, news *Event) {
-	news.Cursor = h.cursorOf(e)
+	news.Cursor, news.Change = h.cursorOf(e), e.Cursor
 	if e.State != protocol.Prepared && !news.Payment.State.Final() { // The same change may end the payment for its receiver, who has yet to be told.
 		news.Cursor = min(news.Cursor, max(e.Cursor, 1)-1)
 	}
@@ -109,6 +109,7 @@ func (h *Home) cursorOf(e *protocol.Escrow) uint64 { return min(e.Cursor, h.Curs
 type Event struct {
 	client.Event
 	Receipt *receipt.Draft
+	Change  uint64 // The cursor that it has in the ledger's history.
 }
 
 // Whole returns the payment with its receipt, if it has one.
