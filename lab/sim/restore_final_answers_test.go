@@ -63,6 +63,28 @@ func TestARefundedOrderIsNotChargedAfterARestore(t *testing.T) {
 	}
 }
 
+// The order is in a row by then, and the wallet's own record of its answer is gone.
+func TestARefundedOrderEndsAgainThoughItsWalletLosesItsDiskBeforeTheLedgerOpens(t *testing.T) {
+	attack(t, func(d *disaster) {
+		d.keepsFiles = true
+		o := d.send(time.Second, client.Universal, workload.Accept, 3*time.Second)
+		o.Receiver = "B:1"
+		d.away("A/0", 1500*ms, 40*time.Second)
+		d.lose("A", 0, 50*time.Second, time.Second)
+		d.runUntil(d.now.Add(90 * time.Second))
+		startEmpty(d.named["A/wallet"])
+		breaks := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks).Breaks
+		if len(breaks) != 1 || breaks[0].Kind != protocol.Unpaid {
+			t.Fatalf("set-up: the breaks are %+v", breaks)
+		}
+		d.do("A", &protocol.Settle{Break: breaks[0].ID(), Dismiss: true})
+		d.runUntil(d.now.Add(10 * time.Second))
+		if charged, told := customerBalance-d.available("A", "1"), d.stateOf(o); charged != 0 || told != client.Refunded {
+			t.Errorf("a sender that was told refunded lacks %d, and is told %q", charged, told)
+		}
+	})
+}
+
 // cutPower returns what restarts a node with only what its disk has synced.
 func (d *disaster) cutPower(name string) func() {
 	return func() {

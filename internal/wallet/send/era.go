@@ -134,6 +134,9 @@ func (s *Sender) LostRefund(party ledgerclient.Party, terms *protocol.Terms, stu
 // endAgain is given the payment of a repeat that has come already, or nil.
 func (s *Sender) endAgain(slot protocol.Slot, lost *note, p *payment, done func()) {
 	lost.Locked = true // That tells its row from those of orders that are to go on.
+	if s.toldRefunded(slot) {
+		lost.Failure.Refusal = customer.LostInRestore // So that its row says so to a process that lacks our disk.
+	}
 	switch {
 	case p == nil:
 		p = s.take(slot, *lost)
@@ -158,9 +161,14 @@ func (s *Sender) endAgain(slot protocol.Slot, lost *note, p *payment, done func(
 	})
 }
 
+func (s *Sender) toldRefunded(slot protocol.Slot) bool {
+	return s.ToldRefunded != nil && s.ToldRefunded(slot)
+}
+
 // closeLost ends an order whose refunded attempt a restore has lost.
 func (s *Sender) closeLost(p *payment, lost *note) {
 	p.Deadline = lost.Deadline // The refund's webhook is named by it, and a repeat may have had another by default.
+	p.endsAgain = lost.Failure.Refusal == customer.LostInRestore
 	if p.previous = lost; p.stage != closing {
 		s.close(p, failure{Refusal: customer.LostInRestore})
 	}

@@ -44,6 +44,7 @@ type payment struct {
 	overtaken   bool           // It had been shown when a restore came.
 	late        bool           // See late.go.
 	forgone     bool           // Its Prepare must not be repeated. See lost_refund.go.
+	endsAgain   bool           // Its row says that it was told as refunded before a restore.
 	keeping     keeping
 	awaitsRow   bool // Its row is on its way to our ledger, which may refuse it. So nobody has been told that it was taken.
 	locksLeft   bool // We have sent Locks for it. Locked is also set when another process only may have.

@@ -158,7 +158,7 @@ func (s *Sender) void(p *payment) {
 	if p.unattended || p.keeping >= writing && !p.awaitsRow || p.locksLeft && p.saved == nil {
 		void.Deadline = min(cmp.Or(p.slot.Time, s.now), s.now)
 	}
-	if s.ToldRefunded != nil && s.ToldRefunded(p.slot) {
+	if p.endsAgain || s.toldRefunded(p.slot) {
 		s.home.VoidAgain(s.now, void, p.ticket().reply(s.voided))
 	} else {
 		s.home.Request(void, p.ticket().reply(s.voided))
