@@ -197,6 +197,9 @@ func (b *Book) settleBreak(c *Command, m *protocol.Settle) protocol.Refusal {
 	b.move(protocol.Suspense, to, amount, standsFor)
 	item.Advanced += amount
 	item.Repays = item.Repays || !funded
+	if item.Cause == protocol.HolderChanged && b.keepsKey(listed) {
+		item.Waiting = listed.Waiting // Its slot stays empty.
+	}
 	b.breaks.Put(item)
 	if funded {
 		whole := *listed.Waiting

@@ -44,3 +44,28 @@ func TestALateHopNeitherPaysNorChargesAnAccountsNextHolder(t *testing.T) {
 		}
 	}
 }
+
+// The hop never fills its slot, so only its break can hold the key.
+func TestALastHoldersKeyStaysUsedOnceItsBreakIsClosed(t *testing.T) {
+	for _, dismiss := range []bool{false, true} {
+		r := newRuin(t)
+		r.Revise(roster.KeptLog)
+		r.want(protocol.OK, walletKey, &protocol.Administer{Slot: protocol.SlotOf(protocol.Float, "float"), Account: protocol.Float, Act: protocol.OpenAccount})
+		r.restore()
+		r.want(protocol.OK, operatorKey, &protocol.Waive{Era: r.window.Era, Connector: "C"})
+		r.want(protocol.OK, protocol.PublicKey{}, &protocol.Conclude{Era: r.window.Era})
+		r.want(protocol.OK, walletKey, &protocol.Transfer{Slot: protocol.SlotOf("1", "all"), Payee: "0", Amount: 100})
+		for i, act := range []protocol.Act{protocol.CloseAccount, protocol.OpenAccount} {
+			r.want(protocol.OK, walletKey, &protocol.Administer{Slot: protocol.SlotOf(protocol.Float, fmt.Sprint(i)), Account: "1", Act: act})
+		}
+		r.issue("deposit", "1", 40)
+		paid := lostHop("rent", 0, 30)
+		for range 2 {
+			r.want(protocol.HolderChanged, walletKey, paid)
+			r.want(protocol.OK, operatorKey, &protocol.Settle{Break: breakOf(paid), Dismiss: dismiss})
+			if got := r.HoldsBack(&paid.Prepare); got != protocol.Unavailable || r.breaks.Open() != 0 || r.Balance("1").Available != 40 {
+				t.Errorf("dismissed %v: a repeat gets %q, %d breaks are open, and the next holder has %d", dismiss, got, r.breaks.Open(), r.Balance("1").Available)
+			}
+		}
+	}
+}

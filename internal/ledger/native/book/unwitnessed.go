@@ -95,9 +95,10 @@ func (b *Book) chargePayer(listed *restore.Item) (cause protocol.Refusal, ordina
 	return cause, thawed && blocks(cause) || cause == protocol.KeyReused || cause == protocol.AttemptOutOfOrder || cause == protocol.HolderChanged
 }
 
-// keepsKey reports whether a break that is dismissed must still keep its key from paying. It may be
+// keepsKey reports whether a break that is closed without its hop must still keep its key from paying. It may be
 // a true payment, which its receiver has had, and only its payer's account, standing or money kept it from the book.
 func (b *Book) keepsKey(item *restore.Item) bool {
 	return b.needsWitnesses() && item.Waiting != nil && b.forCustomers(item.Owner) &&
-		(restore.Distrusted(&item.Break) || item.Cause == protocol.InsufficientFunds || item.Cause == protocol.UnknownAccount || b.stopped(item.Payer))
+		(restore.Distrusted(&item.Break) || item.Cause == protocol.InsufficientFunds || item.Cause == protocol.UnknownAccount ||
+			item.Cause == protocol.HolderChanged || b.stopped(item.Payer))
 }

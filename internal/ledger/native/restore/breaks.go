@@ -16,7 +16,7 @@ const maxBreaks = 1 << 17
 type Item struct {
 	protocol.Break
 	// Waiting is the command of a Blocked break, or of one that HoldsKey, until that is closed, and Owner is who gave it.
-	// A dismissed break that still has it is never tried again, and Blocks its key for good.
+	// A closed break that still has it is never tried again, and Blocks its key for good.
 	Waiting *protocol.Reinstate
 	Owner   protocol.PublicKey
 	// Repays says that the payee has had its money from the suspense account, and must give that back if the hop is paid after all.
