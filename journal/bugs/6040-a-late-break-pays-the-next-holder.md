@@ -18,7 +18,7 @@ That wallet then returns and lists the break. To settle it pays the next holder 
 
 The first part mends a case that the page had missed. A waived connector that came back paid the next holder with no operator at all, or had it charged.
 
-We turned down refusing every closing until the member is back, since it may never be. To clear the notes at the next restore would lose those that still matter, so each is compared with its payment's time instead.
+We turned down refusing every closing until the member is back, since it may never be. To clear the notes at every restore would lose those that still matter, so each is compared with its payment's time, [until its member has finished](8005-a-next-holders-payments-are-blocked.md).
 
 **Cost.** A row for each such account. The operator must name these breaks, and collect each from its payer, since the hop never executes. A replica that keeps the ledger at an earlier format also keeps this bug.
 

@@ -22,6 +22,7 @@ func (b *Book) beginReconciling(e *protocol.Era) {
 			oldest = min(oldest, e.PreparedAt)
 		}
 	}
+	b.narrowHandovers()
 	b.window.Begin(e, b.now, oldest)
 	b.unsaved.window = true
 }

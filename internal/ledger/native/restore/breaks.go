@@ -279,6 +279,11 @@ func (l *List) Open() (n int) {
 	return n
 }
 
+// All returns them in order of ID. The caller must not change them.
+func (l *List) All() []*Item {
+	return slices.SortedFunc(maps.Values(l.byID), func(x, y *Item) int { return byID(x, y.id) })
+}
+
 // Len counts them all.
 func (l *List) Len() int { return len(l.byID) }
 

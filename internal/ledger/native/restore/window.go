@@ -240,6 +240,14 @@ func (w *Window) Impatient() bool {
 	})
 }
 
+// Over reports whether the connectors have finished, and so has every member that was waived in this era or an earlier one.
+func (w *Window) Over() bool {
+	return w.Finished && !slices.ContainsFunc(w.Connectors, func(p Progress) bool {
+		member, waiver := strings.CutPrefix(p.Name, waiverOf(""))
+		return waiver && member != UnknownKeys && !w.progress(member).Finished
+	})
+}
+
 // MayProve reports whether such a member may yet bring the proof of an escrow in doubt, and is still waited for.
 func (w *Window) MayProve(connector string) bool {
 	return w.Ask(connector) != nil && !w.Waived(connector)
