@@ -12,7 +12,6 @@ import (
 )
 
 func TestARefundedOrderThatTheBackupLacksIsToldRefundedAgain(t *testing.T) {
-	bugs.Open(t, 7990, bugs.Always)
 	attack(t, func(d *disaster) {
 		o := d.loseARefund(t, 0, d.cutPower("A/wallet"))
 		d.runUntil(d.now.Add(10 * time.Minute))
