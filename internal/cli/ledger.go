@@ -115,7 +115,7 @@ No backup is changed, and what is replaced is kept in the data folder.`,
 	// It is off because every balance then goes back to genesis. There is no gain to measure. See journal/eras.md.
 	cmd.Flags().BoolVar(&o.FromNothing, "from-nothing", false, "if there is no log, start from genesis, and declare every change lost")
 	// It is off because the ledger stops whenever it reads the damaged part. It can save a longer log. See journal/bugs/2357-restore-prefers-damaged-copy.md.
-	cmd.Flags().BoolVar(&o.AcceptDamage, "accept-damage", false, "take a damaged copy if it opens, and goes further than any that is sound")
+	cmd.Flags().BoolVar(&o.AcceptDamage, "accept-damage", false, "take a damaged copy if it opens, and goes further than any that is sound; single bad bytes in its history are corrected")
 	cmd.Flags().StringVar(&lostSince, "lost-since", "", "take in a loss at this `time`, which a member reports and the ledger has gone on from")
 	return cmd
 }

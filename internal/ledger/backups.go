@@ -75,7 +75,7 @@ func Restore(c *config.Node, fs vfs.FS, o RestoreOptions) (began protocol.Era, e
 		best, err = choose(all, true)
 	}
 	if err == nil && best.Damage != nil {
-		err = best.mend(c, all)
+		err = best.mend(c, all, o.AcceptDamage)
 	}
 	if err == nil && best.Damage != nil && !o.AcceptDamage { // To pass it over could not be undone, since the new era would outdo it.
 		err = fmt.Errorf("%s has the longest log, and is damaged: %w: %w", best.Folder, best.Damage, ErrDamaged)
@@ -320,7 +320,8 @@ func (c *candidate) inSource(err error) error {
 }
 
 // mend replaces the copy's damaged segments from the other folders, and checks it again.
-func (c *candidate) mend(settings *config.Node, all []*candidate) error {
+// If the operator has no better copy to offer, it also corrects what the checksums can.
+func (c *candidate) mend(settings *config.Node, all []*candidate, correct bool) error {
 	fs, staged, history := c.fs, c.root, c.path(currentDir, stateDir, store.HistoryDir)
 	var others []string
 	for _, one := range all {
@@ -331,6 +332,11 @@ func (c *candidate) mend(settings *config.Node, all []*candidate) error {
 		return err
 	}
 	replaced, err := segment.ReplaceDamaged(fs, history, others, settled.KeysOf())
+	if err == nil && correct {
+		var changed bool
+		changed, err = segment.Repair(fs, history, settled.KeysOf())
+		replaced = replaced || changed
+	}
 	if err != nil && !errors.Is(err, segment.ErrDamaged) {
 		return err
 	}

@@ -14,7 +14,10 @@ import (
 )
 
 // rotHistory flips one bit in the nth of a replica's files of history, which no start and no payment reads, and returns its name.
-func rotHistory(t *testing.T, h *host, nth int) (name string) {
+func rotHistory(t *testing.T, h *host, nth int) string { return rotBytes(t, h, nth, 1) }
+
+// rotBytes does that to so many bytes in a row.
+func rotBytes(t *testing.T, h *host, nth, size int) string {
 	const dir = "/data/replica/state/history/"
 	names, err := h.disk.List(dir)
 	must(t, err)
@@ -28,10 +31,12 @@ func rotHistory(t *testing.T, h *host, nth int) (name string) {
 		}
 		file, err := h.disk.OpenReadWrite(dir+name, vfs.WriteCategoryUnspecified)
 		must(t, err)
-		b := make([]byte, 1)
+		b := make([]byte, size)
 		_, err = file.ReadAt(b, 1000)
 		must(t, err)
-		b[0] ^= 4
+		for i := range b {
+			b[i] ^= 4
+		}
 		_, err = file.WriteAt(b, 1000)
 		must(t, errors.Join(err, file.Sync(), file.Close()))
 		return name

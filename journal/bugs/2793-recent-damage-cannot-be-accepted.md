@@ -2,9 +2,9 @@
 
 - State: open
 - Class: A
-- Takes: a restore, and one bad bit within the horizon, in a segment that no other copy has
+- Takes: a restore, and several bad bytes in one recent block that no other copy has
 - Found by: an independent trial
-- Tests: `TestThreeReplicasServeAfterARestoreThatAcceptsRecentDamage`, `TestARestoreRefusesDamageThatNoOtherReplicaCouldCopy`
+- Tests: `TestThreeReplicasServeAfterARestoreThatAcceptsRecentDamage`, `TestARestoreRefusesDamageThatNoOtherReplicaCouldCopy`, `TestARestoreCorrectsABadBitThatNoOtherCopyCouldMend`, `TestAnyOneBadByteBeforeTheFooterIsCorrected`, `TestARepairWritesNothingThatNoDigestConfirms`
 
 **How it shows.** This is the first case of [2550](2550-accepted-damage-keeps-replicas-out.md), and the test is the one that it first had. With several replicas the restore refuses, even with `--accept-damage`. With one it exits with 0, and the replica stops as soon as it reads that part, which took seconds in the trial.
 The operator must mend the file, or use an older backup and so give up more.
@@ -27,3 +27,12 @@ The segment's index may survive, but it cannot say how an escrow ended. So the l
 So the argument shows that the refusal is safe and that something must be lost. It does not show that no design could lose less.
 
 **The alarm.** With several replicas nothing hangs: the restore fails at once, changes nothing, and names the file and the two ways on.
+
+## What has been mended
+
+The case that was reported, one bad bit, destroys nothing. A block's CRC shows where one bad byte is and what it was, and the segment's SHA-256 chain then proves the correction.
+So `--accept-damage` now corrects one byte in each frame, extra and loan of a closed segment, and makes its indexes again, in the restore's scratch copy. It writes nothing that a digest does not confirm. The three replicas then serve with every record.
+It costs such a restore one more reading of the history, and memory for one segment's frames.
+
+**What remains** is worse damage, such as a lost sector, and damage to a footer, to the open segment, or to a part that the copy needs in order to open. The block that stands for lost records is still not built.
+The three tests that flipped one bit now flip eight bytes in a row, since they would otherwise no longer reach their cases. Their assertions are the same.
