@@ -219,7 +219,11 @@ func (g *Group) Doubt() error {
 func (g *Group) silence() error {
 	c := g.census()
 	silent, running := g.silent(&c), c.those(c.runs)
-	switch names := strings.Join(silent, ", "); {
+	names := strings.Join(silent, ", ")
+	if notaries := g.silentRegistrars(&c); notaries != nil {
+		names += " (a demoted replica can be done without once the notaries answer, so first mend the links to " + strings.Join(notaries, ", ") + ")"
+	}
+	switch {
 	case len(silent) == 0 && g.StartsAlone():
 		return g.DoubtListing()
 	case len(silent) == 0:

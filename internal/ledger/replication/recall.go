@@ -95,6 +95,15 @@ func (g *Group) provisoDue(c *census) (*roster.Proviso, []string) {
 	return p, skipped
 }
 
+// silentRegistrars names those that a survey has asked in vain, unless it has a quorum.
+func (g *Group) silentRegistrars(c *census) []string {
+	q := &g.enquiry
+	if p, _ := g.provisoDue(c); p == nil || q.Ticket != p.Ticket || len(q.agreed) >= p.Quorum {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Sorted(slices.Values(q.registrars)), func(name string) bool { return slices.Contains(q.agreed, name) })
+}
+
 // newProviso is nil if too few registrars answer. A restart would then wait for them, which is worse than that no demotion can be recalled.
 func (g *Group) newProviso() *roster.Proviso {
 	names, quorum := g.Registrars()
