@@ -24,7 +24,8 @@ type Recall struct {
 	Nonce   uint64
 	Ticket  uint64 // Names the demotion.
 	Without uint64 // A digest of the voters that have fallen silent. A ticket is recalled for only one such set.
-	// Incarnation is the asker's, or zero if it only watches. No earlier process of that replica can recall the ticket afterwards.
+	// Incarnation is the asker's, and no earlier process of that replica can recall the ticket afterwards.
+	// It is zero from a leader that opens the ticket. A registrar answers nobody else about one that it does not know.
 	Incarnation uint64
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/lab/testkit/memdisk"
 	"example.com/relay/lab/testkit/slow"
@@ -76,6 +77,47 @@ func TestAnOldDiskFromBeforeARecallDoesNotSkipTheReplicaThatWasRecalled(t *testi
 		c.heal(z)
 		c.up().wantBalance("1", opening-2, 0)
 	}
+}
+
+// Each registrar is given a fresh store in turn, while the ledger serves.
+func TestRegistrarsThatHaveLostTheirStoresDoNotDenyARecall(t *testing.T) {
+	t.Parallel()
+	for _, paused := range []bool{false, true} {
+		for stays := range 2 {
+			c, voters, demoted := withDemoted(t, 3, 0)
+			x, y, z := voters[1-stays], voters[stays], demoted[0]
+			old := y.backUp()
+			if c.sever(x); paused {
+				x.paused = c.now.Add(time.Minute)
+			}
+			c.heal(z)
+			c.pay(1)
+			for _, name := range c.directory.Names(config.Notary) {
+				c.hosts[name].registrar = nil
+				c.pass(5 * time.Second)
+			}
+			c.kill(c.hosts["wallet"])
+			c.sever(z)
+			c.restart(y, old)
+			c.heal(x)
+			c.pass(time.Minute)
+			c.wantWaiting(replication.ErrNeedsVouch, y)
+			c.heal(z)
+			c.up().wantBalance("1", opening-2, 0)
+		}
+	}
+}
+
+func TestALeaderTellsRegistrarsThatHaveLostTheirStoresOfADemotion(t *testing.T) {
+	t.Parallel()
+	c, voters, demoted := withDemoted(t, 3, 0)
+	c.wipeRegistrars()
+	c.pass(4 * time.Second)
+	c.restart(voters[1], voters[1].disk)
+	c.pay(1)
+	c.kill(voters[0])
+	c.heal(demoted[0])
+	c.pay(1)
 }
 
 // Each voter sees the demoted replica, and not the other.

@@ -120,12 +120,13 @@ func (g *Group) renewProviso() bool {
 	}
 	next, t := g.view.Settled.Roster, &g.trial
 	if t.began < g.ledTick || t.record != g.view.Settled.At || g.ticks-t.began > provisoTicks {
-		*t, g.enquiry = trial{next.Proviso, g.view.Settled.At, g.ticks}, enquiry{}
+		*t, g.enquiry = trial{next.Proviso, g.view.Settled.At, g.ticks, g.Barrier()}, enquiry{}
 		if t.proviso == nil {
 			t.proviso = g.newProviso()
 		}
 	}
-	switch sound := t.proviso != nil && g.enquire(t.proviso, 0, 0); {
+	// Its question opens the ticket again at a registrar that has lost its store. A leader that was cut off or paused may have missed a recall.
+	switch sound := t.proviso != nil && g.Passed(t.barrier) && g.enquire(t.proviso, 0, 0); {
 	case sound && next.Proviso == nil:
 		next.Proviso = t.proviso
 	case !sound && next.Proviso != nil && g.ticks-t.began == provisoTicks:
@@ -142,6 +143,7 @@ type trial struct {
 	proviso *roster.Proviso
 	record  raftlog.Position
 	began   int
+	barrier uint64
 }
 
 // provisoTicks is how long a leader gives the registrars to answer.

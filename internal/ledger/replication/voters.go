@@ -181,7 +181,9 @@ func (g *Group) tickRoster() {
 func (g *Group) proposeRoster(p *peer, demoted bool) {
 	next := g.view.Settled.Roster.Demote(p.id, demoted)
 	if demoted {
-		next.Proviso = g.newProviso()
+		if next.Proviso = g.newProviso(); next.Proviso != nil {
+			g.enquire(next.Proviso, 0, 0) // They answer for no ticket that a leader has not opened.
+		}
 	}
 	g.Propose(next.Entry())
 }

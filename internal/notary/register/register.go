@@ -18,7 +18,7 @@ import (
 const (
 	// saveEvery bounds the syncs that heads cost, however many ledgers there are.
 	saveEvery = time.Second
-	// maxTickets is of one ledger. A demotion takes one only if a replica restarts or is lost during it.
+	// maxTickets is of one ledger. Each demotion takes one. To forget one only keeps it from being recalled or skipped.
 	maxTickets = 64
 	// maxStarts is far more than the replicas that can vote during one demotion.
 	maxStarts = 16
@@ -118,11 +118,14 @@ func (r *Register) recall(from *config.Member, m *protocol.Recall) {
 	case i >= 0 && p.Tickets[i].Without != 0 && p.Tickets[i].Without != m.Without:
 		return
 	case m.Without == 0 && m.Incarnation == 0:
-		yes()
+		if i < 0 {
+			p.Tickets = append(p.Tickets[max(len(p.Tickets)+1-maxTickets, 0):], ticket{Number: m.Ticket})
+			r.write(from.Ledger)
+		}
+		r.afterSync(yes)
 		return
 	case i < 0:
-		p.Tickets = append(p.Tickets[max(len(p.Tickets)+1-maxTickets, 0):], ticket{Number: m.Ticket})
-		i = len(p.Tickets) - 1
+		return // It may have been recalled before this store was made. Only a leader can say that it stands.
 	}
 	t := &p.Tickets[i]
 	switch j := slices.IndexFunc(t.Starts, func(s start) bool { return s.Replica == from.Name }); {
