@@ -18,4 +18,7 @@ The first second had let in 857 payments, and the network then paid under 150 a 
 **A collapse with no way back.** An independent trial offered 15 million an hour to a sparse network of about 100 ledgers with one very busy wallet, on 32 cores of which the host took 29%. After a minute it paid 4% of that, until the load ended. 6,041 escrows settled up to 5.5 s late, and senders heard up to 42 s late. With 11% taken, it stalled for 10 s and recovered.
 That was release 4.3. It was not traced, and its record is not at hand. Like the two stalls of `regional`, it counts as a hang until it is explained, and it may have another cause than the runs on three cores.
 
+**Since then.** One cause of such collapses [is fixed](7960-sparse-lanes-keep-a-network-late.md). `ring-of-two` at 7 million on seven busy cores still stayed late in one run, with no breach.
+Two costs remain. Heartbeats, entries and heads cost about as much a second however few payments pass. And once votes are late, blocks fill: on starved members a full one took 1 to 2 s to be proposed and to arrive, so rounds failed, and two heights took 10 s. With the load gone, such blocks took 100 ms.
+
 **The test** repeats only the run of `meridian`, at the same rate for each core. On four busy cores it paid 28%, and failed with 829 escrows held too long and 2 timely acceptances unpaid.
