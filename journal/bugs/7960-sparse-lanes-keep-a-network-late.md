@@ -25,6 +25,8 @@ These are single runs on seven cores of a busy machine, whose speed varied by a 
 | `ring-of-two` at 7 million, 25 s | The same | It did not tip. | 39%; 24,897 | 39%; 0 |
 | `starved --on small` at 22 million | Paid while starved; held too long; timely and unpaid | | 0.8%; 3,182; 0 | 0.6%; 311; 25 |
 
+The final code, with other work merged, played the first row once more. It paid 80%, with no breach, and its last refusal was in second 11.
+
 **It does not always bring a network back.** In the fourth row it stayed late to the end, and the second had 5 timely acceptances unpaid. What is left is [bug 4040](4040-a-starved-network-is-late-with-refunds.md).
 
 **Was it a regression?** 1176ac9b tips too, and under the same loops it paid less. But its two collapses of the ring held 174 and 1,239 escrows too long, and three of the later code's seven held over 7,000. We found no commit to blame, and have not excluded one.
