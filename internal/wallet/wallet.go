@@ -286,6 +286,9 @@ func (w *Wallet) Serving() bool {
 	return w.TakesAnswers() && w.rebuilt && w.receiver.Recalled() && w.market.Surveyed()
 }
 
+// Succeed implements standby.Successor.
+func (w *Wallet) Succeed() { w.market.Succeed() }
+
 // Heard counts the replies and changes that have come from ledgers.
 func (w *Wallet) Heard() uint64 { return w.heard }
 

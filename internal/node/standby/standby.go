@@ -35,6 +35,12 @@ type Heir interface {
 	Inherit(legacy any)
 }
 
+// A Successor is an active core that wants to know if it follows another, and so joins a network that is running.
+type Successor interface {
+	// Succeed is called before its first step.
+	Succeed()
+}
+
 // NewPost is for a process that has just started. One that has a partner waits first, since that may be active.
 func NewPost(c *config.Node) *Post { return &Post{config: c.Waiting()} }
 
@@ -54,6 +60,9 @@ func (p *Post) Begin(bare, core node.Core, end func()) node.Core {
 	}
 	if p.config.Waits() {
 		return &waiting{spell: s, core: core, bare: bare.(Understudy)}
+	}
+	if successor, ok := bare.(Successor); ok && p.relieves {
+		successor.Succeed()
 	}
 	p.failure, p.rest.ousted = nil, true
 	a := &active{spell: s, core: core, greeter: greeter{callers: map[string]bool{}}}

@@ -33,6 +33,7 @@ type hearing struct {
 	informed protocol.Instant // When a source first finished telling us all that it knew, and that was every listing.
 	checks   flow.Limit       // Of signatures, by the wallet that passes them on.
 	random   *rand.Rand
+	succeeds bool // See Succeed.
 
 	reviewed protocol.Instant // Zero while every peer is kept and has spoken for itself.
 	checked  protocol.Instant
@@ -133,6 +134,25 @@ func (m *Market) informedBy(p *Peer) {
 	if !slices.ContainsFunc(m.listers, func(p *Peer) bool { return p.listing == nil }) {
 		m.hearing.informed = cmp.Or(m.hearing.informed, m.now)
 	}
+}
+
+// successionTime is what a takeover within 2 s leaves for prices.
+const successionTime = 600 * time.Millisecond
+
+// Succeed says that the wallet takes over from another node. The network is then not starting, so a peer of which nobody has heard is not about to speak.
+func (m *Market) Succeed() { m.hearing.succeeds = true }
+
+// endSuccession stops a successor's wait for listings, unless they are arriving from its first source.
+func (m *Market) endSuccession() {
+	h := &m.hearing
+	if !h.succeeds || m.Surveyed() {
+		return
+	}
+	if due := m.started.Add(successionTime); m.now < due {
+		m.out.WakeAt(due)
+		return
+	}
+	m.surveyed = slices.ContainsFunc(h.sources, func(p *Peer) bool { return p.informed }) || !slices.ContainsFunc(h.sources, func(p *Peer) bool { return p.linked })
 }
 
 // overheard takes the latest listing that any wallet shows, unless the lister is speaking for itself.

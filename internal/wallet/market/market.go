@@ -40,7 +40,7 @@ type Market struct {
 	notaries []*Peer // Those we trust, in the order of our trust. Nil if not in the directory.
 	shut     bool    // See Open.
 	unheard  int
-	surveyed bool // It has heard from everyone, whoever has gone since.
+	surveyed bool // It has heard from everyone, whoever has gone since, or is a successor and waits no more.
 
 	onset, loadedAt protocol.Instant // When the longest beat began, and when it last held.
 
@@ -190,6 +190,7 @@ func (m *Market) Ready() {
 	m.meter.Ready(m.now)
 	m.relist()
 	m.spreader.Ready(m.now)
+	m.endSuccession()
 	if !m.Surveyed() && m.hearing.informed != 0 {
 		m.out.WakeAt(m.hearing.informed.Add(linkTime))
 	}
