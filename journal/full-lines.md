@@ -63,9 +63,9 @@ To read the replicas took twice as long as the audit. Every escrow of an `Export
 
 ## What it costs
 
-- A cut that comes within 10 s of heavy loss is noticed up to 2 s later, or by an end that cannot knock, up to 10 s. A takeover then takes 4 s longer. Such a line is outside the ledger's bounds.
+- A cut that comes within 10 s of heavy loss is noticed up to 2 s later, or by an end that cannot knock, up to 10 s. A takeover then takes 4 s longer, if [both of the pair's lines](bugs/8040-another-sites-loss-delays-takeovers.md) have the loss. Such lines are outside the ledger's bounds.
 - A wallet with many peers down finds one that has come back later: with a hundred down, in up to 6 s. Peers that went in the last 10 s have a ration of their own.
-- On a machine that has long been busy, a node that hangs may be replaced 8 s later. One that is killed, or whose machine is lost, is not delayed.
+- On a machine that has long been busy, a node that hangs may be replaced 8 s later. We have since [narrowed that](bugs/7995-a-takeover-waits-after-loss-or-load.md). One that is killed, or whose machine is lost, is not delayed.
 - In a large network, a wallet may quote an idle connector's old prices for 35 s after that has lost power and come back, where it was 10.
 - A wallet that links to a connector just as that hangs, before its partner has been told, may wait 20 s for the successor in `national`. It routes round it meanwhile.
 

@@ -254,12 +254,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.fillVacancy(m.Config)
 		return
 	}
-	if m, stalled := input.(node.Stalled); stalled {
-		if member := r.directory.Member(from); m.Lossy && member != nil {
-			r.umpire.Lossy(member)
-		} else {
-			r.umpire.Stalled(from)
-		}
+	if r.umpire.HearLink(r.directory, from, input) {
 		return
 	}
 	r.clock = now

@@ -67,14 +67,18 @@ func (l *loss) choked(now time.Time) bool {
 }
 
 // A line is a replica's own. Its links together show a loss that is too slight for any one to, and yet would cost it many takeovers.
-// Callers could feign that, so a link with another of its ledger's replicas must show it too.
+// Callers could feign that, or share another site's line with one of its ledger's replicas. So its links with all of those that answer must show it too.
 type line struct {
 	mu     sync.Mutex
 	weight int
 	light  time.Time // When that was last under fullFrom.
-	fellow time.Time // When such a link last needed repeats.
 	until  time.Time
+
+	fellows map[string]fellowLine
 }
+
+// A fellowLine has when the link with another replica last delivered anything, and when it last needed repeats.
+type fellowLine struct{ delivered, repeated time.Time }
 
 const (
 	// It is full if more than one delivery in lineWeight needs repeats, for longer than links take to get over a brief cut.
@@ -82,9 +86,11 @@ const (
 	fullFrom   = 8 * lineWeight
 	fullAfter  = 600 * time.Millisecond
 	fullFor    = 3 * time.Second
+	// soundFor is how long a delivery speaks for a link that has needed no repeats. A leader has two or three a second with each follower.
+	soundFor = time.Second
 )
 
-func (l *line) note(now time.Time, repeated, fellow bool) {
+func (l *line) note(now time.Time, repeated bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.weight < fullFrom {
@@ -94,12 +100,34 @@ func (l *line) note(now time.Time, repeated, fellow bool) {
 		l.weight = max(l.weight-1, 0)
 		return
 	}
-	if l.weight = min(l.weight+lineWeight, 2*fullFrom); fellow {
-		l.fellow = now
-	}
-	if now.Sub(l.light) >= fullAfter && now.Sub(l.fellow) < lossMemory {
+	l.weight = min(l.weight+lineWeight, 2*fullFrom)
+	if now.Sub(l.light) >= fullAfter && l.fellowsAgree(now) {
 		l.until = now.Add(fullFor)
 	}
+}
+
+func (l *line) noteFellow(now time.Time, name string, repeated bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.fellows == nil {
+		l.fellows = map[string]fellowLine{}
+	}
+	f := l.fellows[name]
+	if f.delivered = now; repeated {
+		f.repeated = now
+	}
+	l.fellows[name] = f
+}
+
+func (l *line) fellowsAgree(now time.Time) (some bool) {
+	for _, f := range l.fellows {
+		if now.Sub(f.repeated) < lossMemory {
+			some = true
+		} else if now.Sub(f.delivered) < soundFor {
+			return false
+		}
+	}
+	return some
 }
 
 func (l *line) full(now time.Time) bool {
@@ -124,7 +152,11 @@ func (c *conn) noteOutput(now time.Time, t output) {
 	repeats, segments := t.repeats-was.repeats, t.segments-was.segments
 	c.loss.note(now, repeats > 0 && 4*repeats >= segments)
 	if c.mesh.role == config.Replica {
-		c.mesh.line.note(now, repeats > 0 && 10*repeats >= segments, c.fellow)
+		repeated := repeats > 0 && 10*repeats >= segments
+		if c.fellow {
+			c.mesh.line.noteFellow(now, c.peer, repeated)
+		}
+		c.mesh.line.note(now, repeated)
 	}
 }
 

@@ -53,7 +53,12 @@ type Down struct{}
 type Stalled struct {
 	// Lossy says that its line has lately been dropping packets and yet delivering them, so that it is more likely to be full than cut. That is told even between stalls.
 	Lossy bool
+	// Between says that this is such a time, and nothing is overdue.
+	Between bool
 }
+
+// Refused comes before the Down of a dial that was refused at every address. Only a replica is told, and only of a peer that has a standby.
+type Refused struct{}
 
 // TellsStalls reports whether this system lets a mesh see that.
 const TellsStalls = canPoll
@@ -135,6 +140,8 @@ type Event struct {
 	ended    bool
 	stalled  bool
 	lossy    bool
+	between  bool
+	refused  bool
 	messages []message
 	weight   int
 	read     protocol.Instant
@@ -290,7 +297,7 @@ func (m *Mesh) handleChange(p *peer, e Event, deliver func(from string, message 
 	switch {
 	case e.stalled:
 		if slices.Contains(p.conns, e.conn) {
-			deliver(p.name, Stalled{Lossy: e.lossy})
+			deliver(p.name, Stalled{Lossy: e.lossy, Between: e.between})
 		}
 	case e.accepted != nil && !same(e.accepted, m.directory.Load().Member(p.name)):
 		e.conn.close() // The directory changed during its handshake.
@@ -309,6 +316,9 @@ func (m *Mesh) handleChange(p *peer, e Event, deliver func(from string, message 
 	case slices.Contains(p.conns, e.conn):
 		if e.conn.served.Load() {
 			signal(m.twin.lost)
+		}
+		if e.refused {
+			deliver(p.name, Refused{})
 		}
 		m.drop(p, deliver)
 	}

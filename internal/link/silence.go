@@ -78,7 +78,7 @@ func (w *watchdog) checkIfDue(now time.Time) {
 		}
 		if state == repeated || lossy && now.Sub(c.toldStalled) >= tellLossyEvery {
 			c.toldStalled = now
-			c.tellStalled(lossy)
+			c.tellStalled(lossy, state != repeated && state != silent)
 		}
 	}
 	clear(conns)
@@ -86,12 +86,12 @@ func (w *watchdog) checkIfDue(now time.Time) {
 }
 
 // tellStalled never blocks. If there is no room for the news, the next check brings it.
-func (c *conn) tellStalled(lossy bool) {
+func (c *conn) tellStalled(lossy, between bool) {
 	if !c.tellsStalls {
 		return
 	}
 	select {
-	case c.events <- Event{conn: c, stalled: true, lossy: lossy}:
+	case c.events <- Event{conn: c, stalled: true, lossy: lossy, between: between}:
 		c.mesh.Wake()
 	default:
 	}

@@ -15,6 +15,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -243,9 +244,15 @@ func (c *conn) dial(want *config.Member, pause time.Duration, r *ration, waits b
 	if c.second {
 		version = secondVersion
 	}
+	var refused, failedOtherwise atomic.Bool
 	linked := !c.mesh.twin.aside.Load() && c.mesh.searchNodes(context.WithValue(c.ctx, rationed{}, r), want, func(ctx context.Context, address string) bool {
 		socket, err := c.mesh.call(ctx, want, address, version, c.show)
 		if err != nil {
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				refused.Store(true)
+			} else if ctx.Err() == nil {
+				failedOtherwise.Store(true)
+			}
 			c.mesh.versions.answered(want, err)
 			slog.Debug("could not reach a peer", "peer", want.Name, "cause", err)
 			return false
@@ -261,7 +268,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration, r *ration, waits b
 	})
 	if !linked {
 		c.close()
-		c.post(Event{ended: true})
+		c.post(Event{ended: true, refused: c.tellsStalls && c.mesh.role == config.Replica && want.Standby != "" && refused.Load() && !failedOtherwise.Load()})
 	} else if waits || time.Since(began) >= dialEvery {
 		r.earn()
 	}

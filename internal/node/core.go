@@ -30,6 +30,9 @@ type Down = link.Down
 // Stalled is an input to a replica: the sender's machine has not acknowledged something in the usual time. It is no word from that node.
 type Stalled = link.Stalled
 
+// Refused is an input to a replica: nothing listens at either of the sender's addresses. It is no word from that node.
+type Refused = link.Refused
+
 // Tick is an input that comes at a steady pace, whatever the wall clock does.
 type Tick struct {
 	// Passed is the time since the last, which is longer if the process was paused or its machine asleep. Zero if that is not known.

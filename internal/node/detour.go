@@ -86,6 +86,11 @@ func (d *Detours) Step(now protocol.Instant, from string, input any) {
 			p.stalled(m.Lossy)
 		}
 		return
+	case link.Refused:
+		if p := d.path(from); p == nil || p.via == "" {
+			d.core.Step(now, from, input)
+		}
+		return
 	case *link.Proxied:
 		if p := d.path(from); p != nil {
 			p.beWary(forGood)

@@ -71,6 +71,7 @@ type post struct {
 	losses losses
 	settle time.Duration // What is left of settleTime.
 	rest   time.Duration // What is left of restTime.
+	ousted bool          // The last node to be replaced may only have been short of CPU.
 }
 
 // New returns an umpire whose Tick is called at some period.
@@ -104,6 +105,26 @@ func (u *Umpire) Step(now protocol.Instant, from *config.Member, input any) {
 	} else if from.Standby != "" {
 		u.hearActive(now, u.post(from.Name), input)
 	}
+}
+
+// HearLink takes an input that is a link's word about a member, and not the member's own. It reports whether it was one.
+func (u *Umpire) HearLink(directory *config.Directory, from string, input any) bool {
+	switch m := input.(type) {
+	case node.Refused:
+		u.Refused(from)
+	case node.Stalled:
+		if member := directory.Member(from); m.Lossy && member != nil {
+			u.Lossy(member)
+		}
+		if p := u.byName[from]; m.Between && p != nil {
+			p.stalled = false
+		} else {
+			u.Stalled(from)
+		}
+	default:
+		return false
+	}
+	return true
 }
 
 // Stalled takes a link's word that a member's machine is not acknowledging what it is sent.
@@ -160,7 +181,7 @@ func (u *Umpire) hearWaiting(now protocol.Instant, p *post, from string, input a
 		p.strike(from)
 	case *protocol.StandBy:
 		if u.leads && p.condemned && p.witness == from && u.suspects(p) {
-			u.choose(now, p, from)
+			u.oust(now, p, from)
 		} else if u.leads {
 			p.waiting, p.silence = append(without(p.waiting, from), from), max(p.silence, u.tick)
 			u.out.Send(p.member, &protocol.Echo{})
@@ -185,7 +206,7 @@ func (u *Umpire) hearActive(now protocol.Instant, p *post, input any) {
 		// A link may end for many reasons. If it cannot be made again, nothing listens at either address.
 		if p.downs++; len(p.waiting) > 0 && p.downs == 1 {
 			u.out.Send(p.member, &protocol.Echo{})
-		} else if len(p.waiting) > 0 && !u.mayYetListen(p) && p.losses.active == 0 {
+		} else if len(p.waiting) > 0 && !u.mayYetListen(p) && !p.losses.shared() {
 			u.choose(now, p, p.next())
 		}
 	case *protocol.HandOver:
@@ -217,10 +238,12 @@ func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Dur
 		p.losses.tick(u.tick)
 		p.settle = max(p.settle-u.tick, 0)
 		switch p.condemned = false; {
-		case u.settling(p):
+		case u.settling(p) && u.machine.mayChurn(p):
 			patience += max(lag, settlePatience)
-		case p.losses.active > 0:
+		case p.losses.shared():
 			patience += max(lag, lossTime)
+		case u.settling(p):
+			patience += max(lag, busyPatience)
 		case p.stalled && !starved && u.vigil > 0: // It has gone with the last leader.
 		case p.stalled && !starved, p.downs > 0: // It may yet come by another link, or by a detour.
 			patience += min(lag, relinkTime)
@@ -239,7 +262,7 @@ func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Dur
 			continue
 		case gone && p.witness != "" && p.starting+lag <= 0:
 			if p.condemned = true; slices.Contains(p.waiting, p.witness) {
-				u.choose(now, p, p.witness)
+				u.oust(now, p, p.witness)
 			} else {
 				u.sound(now, p)
 			}
@@ -247,7 +270,7 @@ func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Dur
 			if p.trip > 0 {
 				p.rest = restTime
 			}
-			u.choose(now, p, relief)
+			u.oust(now, p, relief)
 		case p.silence > 0 || p.deafness > queueTime/4 || p.harm > 0:
 			u.sound(now, p)
 		}
@@ -260,14 +283,21 @@ func (u *Umpire) Tick(now protocol.Instant, bounds protocol.Bounds, lag time.Dur
 }
 
 func (u *Umpire) sound(now protocol.Instant, p *post) {
-	if !u.spares(p.losses.active) {
+	if !u.spares(p.losses.shared()) {
 		u.out.Send(p.member, echo(now))
 	}
-	if (u.suspects(p) || p.harm > 0) && !u.spares(max(p.losses.active, p.losses.waiting)) {
+	if (u.suspects(p) || p.harm > 0) && !u.spares(p.losses.waiting > 0) {
 		for _, name := range u.candidates(p) {
 			u.out.Send(name, echo(now))
 		}
 	}
+}
+
+// oust replaces a node that has neither gone nor asked to, as far as we know.
+func (u *Umpire) oust(now protocol.Instant, p *post, node string) {
+	ousted := p.served && !p.stalled
+	u.choose(now, p, node)
+	p.ousted = ousted
 }
 
 func (u *Umpire) choose(now protocol.Instant, p *post, node string) {
