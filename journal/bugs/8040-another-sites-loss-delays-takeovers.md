@@ -19,3 +19,5 @@
 We turned down letting a stall end that wait. At 20% loss each way, three sendings in a row go unanswered for about one echo in twenty, so live nodes would be replaced all the time.
 
 **Cost.** A leader knows that its own line is full only once each follower's link has needed a repeat. We have not played the table of full lines again.
+
+**On processes.** With 10% loss at the other site, the partner was ready 0.24 and 0.17 s after a kill, and 0.78 s after a cut. With 20% loss on the leader's own line, where local payments took up to 2 s, it took 3.1 s after a kill and 7.7 s after a cut. These are single runs on shared cores.
