@@ -204,7 +204,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.market.ReadListings()
 	w.out.WakeAt(coarse(w.sender.Ready()))
 	w.market.Ready()
-	if w.Serving() { // By now its peers have had time to bring its directory up to date.
+	if w.Serving() && w.market.Acquainted() { // By now its peers have had time to bring its directory up to date.
 		w.receiver.Sweep()
 	}
 	w.out.WakeAt(coarse(w.receiver.Ready()))

@@ -14,4 +14,4 @@
 The trial's takeovers now take 0.63 to 0.66 s.
 We turned down taking the first source's word at once, since that wallet may have just taken over too, and know nothing.
 
-**Cost.** A successor that has reached no other wallet in 0.6 s serves with the prices that it has. As before, an auto payment does not fall back while a connector's prices are awaited.
+**Cost.** A successor that has reached no other wallet in 0.6 s serves with the prices that it has. As before, an auto payment does not fall back while a connector's prices are awaited, and the sweep for payments with no record waits the whole time, since it needs a directory that is up to date.

@@ -34,6 +34,7 @@ type hearing struct {
 	checks   flow.Limit       // Of signatures, by the wallet that passes them on.
 	random   *rand.Rand
 	succeeds bool // See Succeed.
+	hurried  bool // It has stopped waiting for that reason.
 
 	reviewed protocol.Instant // Zero while every peer is kept and has spoken for itself.
 	checked  protocol.Instant
@@ -152,7 +153,7 @@ func (m *Market) endSuccession() {
 		m.out.WakeAt(due)
 		return
 	}
-	m.surveyed = slices.ContainsFunc(h.sources, func(p *Peer) bool { return p.informed }) || !slices.ContainsFunc(h.sources, func(p *Peer) bool { return p.linked })
+	h.hurried = slices.ContainsFunc(h.sources, func(p *Peer) bool { return p.informed }) || !slices.ContainsFunc(h.sources, func(p *Peer) bool { return p.linked })
 }
 
 // overheard takes the latest listing that any wallet shows, unless the lister is speaking for itself.

@@ -40,7 +40,7 @@ type Market struct {
 	notaries []*Peer // Those we trust, in the order of our trust. Nil if not in the directory.
 	shut     bool    // See Open.
 	unheard  int
-	surveyed bool // It has heard from everyone, whoever has gone since, or is a successor and waits no more.
+	surveyed bool // It has heard from everyone, whoever has gone since.
 
 	onset, loadedAt protocol.Instant // When the longest beat began, and when it last held.
 
@@ -191,7 +191,7 @@ func (m *Market) Ready() {
 	m.relist()
 	m.spreader.Ready(m.now)
 	m.endSuccession()
-	if !m.Surveyed() && m.hearing.informed != 0 {
+	if !m.Acquainted() && m.hearing.informed != 0 {
 		m.out.WakeAt(m.hearing.informed.Add(linkTime))
 	}
 	m.save()
@@ -251,7 +251,10 @@ const surveyTime = 2 * time.Second
 const linkTime = 100 * time.Millisecond
 
 // Surveyed reports whether we know enough to route.
-func (m *Market) Surveyed() bool {
+func (m *Market) Surveyed() bool { return m.hearing.hurried || m.Acquainted() }
+
+// Acquainted reports whether our peers have spoken, or have had their whole time to.
+func (m *Market) Acquainted() bool {
 	return m.surveyed || m.now.Sub(m.started).Abs() > surveyTime || m.hearing.informed != 0 && m.now.Sub(m.hearing.informed).Abs() >= linkTime
 }
 
