@@ -204,7 +204,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.market.ReadListings()
 	w.out.WakeAt(coarse(w.sender.Ready()))
 	w.market.Ready()
-	if w.Serving() { // By now its peers have had time to bring its directory up to date.
+	if w.Serving() && w.market.Acquainted() { // By now its peers have had time to bring its directory up to date.
 		w.receiver.Sweep()
 	}
 	w.out.WakeAt(coarse(w.receiver.Ready()))
@@ -285,6 +285,9 @@ func (w *Wallet) Furthest() uint64 { return w.furthest }
 func (w *Wallet) Serving() bool {
 	return w.TakesAnswers() && w.rebuilt && w.receiver.Recalled() && w.market.Surveyed()
 }
+
+// Succeed implements standby.Successor.
+func (w *Wallet) Succeed() { w.market.Succeed() }
 
 // Heard counts the replies and changes that have come from ledgers.
 func (w *Wallet) Heard() uint64 { return w.heard }

@@ -190,7 +190,8 @@ func (m *Market) Ready() {
 	m.meter.Ready(m.now)
 	m.relist()
 	m.spreader.Ready(m.now)
-	if !m.Surveyed() && m.hearing.informed != 0 {
+	m.endSuccession()
+	if !m.Acquainted() && m.hearing.informed != 0 {
 		m.out.WakeAt(m.hearing.informed.Add(linkTime))
 	}
 	m.save()
@@ -250,7 +251,10 @@ const surveyTime = 2 * time.Second
 const linkTime = 100 * time.Millisecond
 
 // Surveyed reports whether we know enough to route.
-func (m *Market) Surveyed() bool {
+func (m *Market) Surveyed() bool { return m.hearing.hurried || m.Acquainted() }
+
+// Acquainted reports whether our peers have spoken, or have had their whole time to.
+func (m *Market) Acquainted() bool {
 	return m.surveyed || m.now.Sub(m.started).Abs() > surveyTime || m.hearing.informed != 0 && m.now.Sub(m.hearing.informed).Abs() >= linkTime
 }
 
