@@ -163,7 +163,8 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 	case *protocol.Replay:
 		if m.Prices && w.config.Network.Is(from, config.Connector) {
 			w.out.Send(from, &protocol.Replayed{Tag: m.Tag, Prices: w.sender.Restores.Prices(from, &m.Terms, m.Stub)})
-		} else if paid := m.Proof != nil && !m.Refunded && m.First == nil; w.config.Network.Is(from, config.Connector) || paid && w.config.Network.Is(from, config.Wallet) {
+		} else if ofLastHop := (m.Proof != nil || m.Terms.Mode == protocol.Universal) && !m.Refunded && m.First == nil; w.config.Network.Is(from, config.Connector) ||
+			ofLastHop && w.config.Network.Is(from, config.Wallet) {
 			w.replays.Take(now, from, m)
 		}
 	case *protocol.Replayed:

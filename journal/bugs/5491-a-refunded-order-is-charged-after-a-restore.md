@@ -10,7 +10,7 @@
 
 **Cause.** The origin puts back any first hop whose later hops stand. [Those ledgers cannot tell](../dating-an-acceptance.md#what-no-rule-can-tell-apart) a connector that claimed from one that came too late.
 
-**The fix.** The wallet keeps, in memory and in the file `refunds-told`, each universal order that ended as refunded although its receiver may have been paid. It puts no such payment back, whatever proof comes. The order ends as `refunded` again, unless [the backup lacks it](7990-a-refunded-order-never-ends-again.md), and the connector lists what it lacks as `unpaid`, for the operator to settle or dismiss.
+**The fix.** The wallet keeps, in memory and in the file `refunds-told`, each universal order that ended as refunded although its receiver may have been paid. It puts no such payment back, whatever proof comes. The order ends as `refunded` again, even if [the backup lacks it](7990-a-refunded-order-never-ends-again.md), and the connector lists what it lacks as `unpaid`, for the operator to settle or dismiss.
 
 **Not chosen.** We tried to list the hop as in doubt instead. The connector's own break replaced that, and the key was then free for a repeat.
 

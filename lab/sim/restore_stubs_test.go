@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -107,6 +109,46 @@ func TestALongOrderIsPutBackFromItsLastHop(t *testing.T) {
 			d.runUntil(d.now.Add(time.Minute))
 			if got := d.available("C", long); got != 100 || o.answer == nil || o.answer.ID != first || d.available("A", long) > 900 {
 				t.Errorf("in %s mode its receiver has %d and its sender %d, and a repeat is told %+v", mode, got, d.available("A", long), o.answer)
+			}
+		})
+	}
+}
+
+// Only the receiver's backup has a hop of the payment. Its operator may have had the suspense account pay that before A's asks.
+func TestAKeyWhoseLastHopIsInDoubtPaysOnceAfterAWaiverOfUnknownKeys(t *testing.T) {
+	for _, settled := range []bool{false, true} {
+		attack(t, func(d *disaster) {
+			o, other := d.send(time.Second, client.Universal, workload.Accept, 5*time.Minute), d.send(time.Second, client.Universal, workload.Never, 5*time.Minute)
+			o.Receiver, other.Sender, other.Receiver = "B:1", "B:2", "A:2" // The other leaves a hop in doubt that pays a connector.
+			d.lose("A", 0, 4*time.Second, time.Second)
+			d.lose("B", 1500*ms, 4*time.Second, time.Second)
+			d.at(4*time.Second, func() { d.named["c0"].kill(kept) })
+			d.runUntil(d.now.Add(8 * time.Second))
+			waive := func(ledger string, names ...string) {
+				for _, name := range names {
+					d.do(ledger, &protocol.Waive{Era: d.do(ledger, &protocol.GetBreaks{}).Body.(*protocol.Breaks).Era, Connector: name})
+				}
+				d.runUntil(d.now.Add(10 * time.Second))
+			}
+			waive("B", "c0", restore.UnknownKeys)
+			doubts := slices.DeleteFunc(d.doubts("B"), func(x protocol.Break) bool { return x.Payee != "1" })
+			if len(doubts) != 1 || o.answer == nil || o.answer.State != client.Paid {
+				t.Fatalf("set-up: the sender was told %+v, and the doubts are %+v", o.answer, doubts)
+			}
+			settle := func() {
+				d.fundFor("B", doubts[0])
+				d.do("B", &protocol.Settle{Break: doubts[0].ID()})
+			}
+			if settled {
+				settle()
+			}
+			waive("A", "c0", restore.UnknownKeys)
+			if b := d.do("A", &protocol.GetBreaks{}).Body.(*protocol.Breaks); !b.Open || len(b.Stubs) > 0 {
+				t.Errorf("settled %v: A is open: %v, and waits for %v", settled, b.Open, b.Stubs)
+			}
+			told, refusal := d.read(o)
+			if told != client.Paid && refusal != protocol.Unavailable {
+				t.Errorf("settled %v: a key that has paid is told %q (%s)", settled, told, refusal)
 			}
 		})
 	}

@@ -22,10 +22,11 @@ const replayAgain = 2 * time.Second
 type errand struct {
 	audit
 	origin   string
-	began    protocol.EraID // Our own ledger's, when the pass did.
-	next     uint64         // Where the pass goes on. Zero before it has begun.
-	read     bool           // It has come to its end.
-	unproven bool           // It has met a payment whose key cannot be shown.
+	began    protocol.EraID   // Our own ledger's, when the pass did.
+	restored protocol.Instant // When a restore began that era, if one did.
+	next     uint64           // Where the pass goes on. Zero before it has begun.
+	read     bool             // It has come to its end.
+	unproven bool             // It has met a payment whose key cannot be shown.
 	replays  map[uint64]*protocol.Replay
 	sent     protocol.Instant
 }
@@ -77,8 +78,44 @@ func (e *errand) begin() {
 		e.EachHeldSince(e.ask.Began.Add(slack), func(string) { waits = true })
 		if !waits {
 			e.next, e.read, e.unproven = protocol.Present, false, false
+			if e.restored = own.Began; own.Began.Add(customer.MaxDeadline) >= e.ask.Since {
+				e.replayFrozen(own)
+			}
 		}
 	})
+}
+
+// replayFrozen takes a page of our own ledger's breaks. A last hop that is in doubt may have been paid, or may be by the suspense
+// account, so its origin must hold the key. These come before the history, where one that ends meanwhile is found.
+func (e *errand) replayFrozen(own *protocol.Breaks) {
+	for _, b := range own.Breaks {
+		if b.Frozen() {
+			e.step(&protocol.ReadHops{Account: b.Payee, Escrow: &b.Escrow, Since: e.ask.Since}, func(r *protocol.Reply) {
+				switch page, _ := ledgerclient.Found[protocol.Hops](r); {
+				case r.Refusal == protocol.NotAuthorized: // It pays a connector.
+				case page == nil || len(page.Hops) != 1:
+					e.cannotShow(b.Payment)
+				case e.theirs(&page.Hops[0].Escrow):
+					e.show(page)
+				}
+			})
+		}
+	}
+	if own.More {
+		last := &own.Breaks[len(own.Breaks)-1]
+		e.step(&protocol.GetBreaks{After: last.ID()}, func(r *protocol.Reply) {
+			if next, ok := r.Body.(*protocol.Breaks); ok {
+				e.replayFrozen(next)
+			} else {
+				e.cannotShow(last.Payment)
+			}
+		})
+	}
+}
+
+// theirs reports whether a hop is of a payment that the restored ledger's wallet made before that restore.
+func (e *errand) theirs(last *protocol.Escrow) bool {
+	return e.origin != "" && last.Route.Origin == e.origin && last.PreparedAt <= e.ask.Began.Add(slack)
 }
 
 // mayGetBack reports whether our own ledger may have lost a last hop of which the restored one has not heard.
@@ -120,8 +157,8 @@ func (e *errand) readPage() {
 				e.read = true
 				break
 			}
-			if theirs := e.origin != "" && last.Route.Origin == e.origin; theirs && last.State == protocol.Executed &&
-				last.PreparedAt <= e.ask.Began.Add(slack) && ledgerclient.MayDateFrom(last, e.ask.Since) {
+			doubted := last.State == protocol.Refunded && last.Terms.Mode == protocol.Universal && last.PreparedAt <= e.restored && e.restored <= last.SettledAt
+			if e.theirs(last) && (last.State == protocol.Executed || doubted) && ledgerclient.MayDateFrom(last, e.ask.Since) {
 				e.replay(last)
 			}
 		}
@@ -137,19 +174,31 @@ func (e *errand) replay(last *protocol.Escrow) {
 			e.cannotShow(payment)
 			return
 		}
-		hop := &page.Hops[0]
-		if len(hop.Route.Stub) == 0 || hop.Acceptance == nil || hop.Terms.Mode == protocol.Atomic && (hop.Certificate == nil || len(page.Charters) == 0) {
-			e.cannotShow(payment)
-			return
-		}
-		e.tag++
-		m := &protocol.Replay{Tag: e.tag, Terms: hop.Terms, Stub: hop.Route.Stub, Proof: &protocol.Execution{Acceptance: *hop.Acceptance, Certificate: hop.Certificate}}
-		if len(page.Charters) > 0 {
-			m.Charter = &page.Charters[0]
-		}
-		e.replays[m.Tag], e.sent = m, e.now
-		e.Send(e.origin, m)
+		e.show(page)
 	})
+}
+
+// show sends a page's one hop to its origin, with its proof unless it is in doubt.
+func (e *errand) show(page *protocol.Hops) {
+	hop := &page.Hops[0]
+	paid := hop.State == protocol.Executed
+	if !paid && !hop.InDoubt {
+		return
+	}
+	if len(hop.Route.Stub) == 0 || paid && hop.Acceptance == nil || hop.Terms.Mode == protocol.Atomic && (hop.Certificate == nil || len(page.Charters) == 0) {
+		e.cannotShow(hop.Terms.ID())
+		return
+	}
+	e.tag++
+	m := &protocol.Replay{Tag: e.tag, Terms: hop.Terms, Stub: hop.Route.Stub}
+	if paid {
+		m.Proof = &protocol.Execution{Acceptance: *hop.Acceptance, Certificate: hop.Certificate}
+	}
+	if len(page.Charters) > 0 {
+		m.Charter = &page.Charters[0]
+	}
+	e.replays[m.Tag], e.sent = m, e.now
+	e.Send(e.origin, m)
 }
 
 // step is a read of our ledger, after which the pass goes on.
