@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an account that changes hands while a member is waived, and a later restore that loses its payments of the next hour
 - Found by: an independent trial of the fix for 6040
-- Tests: `TestALaterRestorePutsBackTheNextHoldersOwnPayments`
+- Tests: `TestALaterRestorePutsBackTheNextHoldersOwnPayments`, `TestAConnectorThatIsGoneForGoodBlocksNoLaterHoldersPayments`
 
 **How it shows.** The first restore has ended well. After the second, all the new holder's lost payments are blocked as `holder_changed`. It is not charged for what it sent, and what it received goes to `provider-float`. It showed in 3 runs of 3, and was never released.
 
@@ -14,6 +14,8 @@
 
 **Not chosen.** To ignore every closing before the backup's end would let such a listed payment pay or charge the next holder.
 
-**What remains.** If a waived member is still away in the second backup, a payment whose deadline is within an hour of the closing may be either holder's. It is then a `holder_changed` break, which holds its key, and the provider apportions it as in [2597](2597-a-lost-reopening.md).
+**A second trial** found that this did nothing while a waived member stayed away, which may be for good. A note now has the time of the restore, and not of the closing, since only a payment from before that can be a last holder's.
+
+**What remains** is the first hour after that restore: [8007](8007-two-restores-within-an-hour.md).
 
 **Why it was missed.** The tests of 6040 had one restore. The simulator and `lab/check` close no accounts, and `lab/life` waives nobody.

@@ -13,12 +13,13 @@ import (
 // A waived member may bring a lost payment at any time, and that names only an account. So the book remembers each account that is closed
 // while it has such a member. An earlier payment then neither pays nor charges that account: it is a break, whose money goes to the provider.
 
-// handovers has the time of each such account's last closing. Once no more of its earlier payments can come, it has only those that are listed, each under handoverOf.
+// handovers has, for each such account, the time of the restore that its last closing followed. No lost payment of an earlier holder's is later.
+// Once no more of its earlier payments can come, it has only those that are listed, each under handoverOf.
 type handovers map[string]protocol.Instant
 
 func (b *Book) noteHandover(name string) {
 	if b.needsWitnesses() && b.window.Impatient() {
-		b.setHandover(name, b.now)
+		b.setHandover(name, b.window.Began)
 	}
 }
 

@@ -3,10 +3,12 @@ package book
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"example.com/relay/internal/ledger/native/era"
 	"example.com/relay/internal/ledger/native/restore"
 	"example.com/relay/internal/ledger/replication/roster"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -110,4 +112,40 @@ func TestALaterRestorePutsBackTheNextHoldersOwnPayments(t *testing.T) {
 			t.Errorf("the provider has %d of the last holder's 20", got)
 		}
 	}
+}
+
+// handOverWithoutD has account 1 change hands some time after a restore, while connector D is waived. A second restore then loses a payment of its next holder's, by way of C.
+func handOverWithoutD(t *testing.T, after time.Duration) {
+	r := newRuin(t)
+	r.Revise(roster.KeptLog)
+	administer := func(key, account string, act protocol.Act) {
+		r.want(protocol.OK, walletKey, &protocol.Administer{Slot: protocol.SlotOf(protocol.Float, key), Account: account, Act: act})
+	}
+	administer("float", protocol.Float, protocol.OpenAccount)
+	r.restore()
+	r.want(protocol.OK, operatorKey, &protocol.Waive{Era: r.window.Era, Connector: "D"})
+	r.want(protocol.OK, connectorKey, &protocol.Reconciled{Era: r.window.Era, Connector: "C", Finished: true})
+	r.want(protocol.OK, protocol.PublicKey{}, &protocol.Conclude{Era: r.window.Era})
+	r.enter(&Entry{Now: r.Now().Add(after)})
+	r.want(protocol.OK, walletKey, &protocol.Transfer{Slot: protocol.SlotOf("1", "all"), Payee: "0", Amount: 100})
+	administer("close", "1", protocol.CloseAccount)
+	administer("reopen", "1", protocol.OpenAccount)
+	r.issue("deposit", "1", 40)
+	second := protocol.Era{ID: protocol.EraID{3}, Kept: protocol.Head{Time: r.Now(), Cursor: r.Cursor()}, Last: r.Cursor(), Began: r.Now() + 1, Cursor: r.Cursor() + 1000}
+	r.enter(&Entry{Era: &era.Beginning{Era: second}})
+	own, late := lostHop("its own", 0, 7), lostHop("last holder's", 0, 30)
+	own.Terms.Deadline, own.Expiry = r.Now().Add(time.Minute), r.Now().Add(time.Hour)
+	r.want(protocol.OK, walletKey, own)
+	if after > time.Hour {
+		r.want(protocol.HolderChanged, walletKey, late)
+	}
+}
+
+func TestAConnectorThatIsGoneForGoodBlocksNoLaterHoldersPayments(t *testing.T) {
+	handOverWithoutD(t, 2*time.Hour)
+}
+
+func TestANextHoldersPaymentIsPutBackThoughASecondRestoreFollowsWithinTheHour(t *testing.T) {
+	bugs.Open(t, 8007, bugs.Always)
+	handOverWithoutD(t, time.Second)
 }
