@@ -34,6 +34,7 @@ type disaster struct {
 	toldPaid     map[protocol.PaymentID]*order
 	toldRefunded map[protocol.PaymentID]bool
 	onceRefunded map[protocol.PaymentID]bool // A ledger has shown a universal hop of it as refunded, which a restore may since have lost.
+	onceReplayed map[protocol.PaymentID]bool // A universal hop of it has been shown to its origin after a restore, with no proof.
 	// waived says that an operator has opened a ledger without some connector. A final answer may then turn into paid.
 	waived bool
 	gone   *machine // A connector that never comes back, and so keeps what it was paid.
@@ -82,7 +83,7 @@ func playDisaster(seed uint64, trace io.Writer, draw func(*disaster)) (result Re
 	d.remits = seed/Remittances == 1
 	d.received = map[*order][]client.State{}
 	d.toldPaid, d.toldRefunded = map[protocol.PaymentID]*order{}, map[protocol.PaymentID]bool{}
-	d.onceRefunded = map[protocol.PaymentID]bool{}
+	d.onceRefunded, d.onceReplayed = map[protocol.PaymentID]bool{}, map[protocol.PaymentID]bool{}
 	d.disaster, d.paidBefore = d, map[protocol.PaymentID]bool{}
 	defer func() {
 		result = Result{Seed: seed, Err: asError(recover()), Digest: d.digest.Sum64(), Counts: d.counts}

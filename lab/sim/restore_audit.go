@@ -262,7 +262,7 @@ func (d *disaster) checkBreaks(b *books) {
 			// A connector that lacks the money to pay a hop again owes that to the next, who has not yet paid in turn.
 			owed := x.Kind == protocol.Blocked && !slices.Contains(b.executed[x.Payment], b.byID[x.Escrow])
 			kept := x.Kind == protocol.Surplus && b.byID[x.Escrow].State == protocol.Executed && b.byID[x.Escrow].Amount == x.Amount && !b.passedOn(b.byID[x.Escrow])
-			doubted := x.Kind == protocol.InDoubt && slices.Contains(d.restored, l.id) && d.mayDoubt(b, x.Payment)
+			doubted := x.Kind == protocol.InDoubt && slices.Contains(d.restored, l.id) && (d.mayDoubt(b, x.Payment) || d.lostAfterReplay(b, l.id, x))
 			if !explained[x.ID()] && !owed && !kept && !doubted {
 				d.breach("the breaks equal the accounts", "%s lists %+v, and its payee lacks nothing", l.id, x)
 			}

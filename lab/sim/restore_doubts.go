@@ -22,8 +22,11 @@ func (d *disaster) heard(o *order, answer client.Payment) {
 	}
 }
 
-// noteRefunds takes every message as it is sent.
-func (d *disaster) noteRefunds(message wire.Value) {
+// noteUnpaid takes every message as it is sent.
+func (d *disaster) noteUnpaid(message wire.Value) {
+	if m, ok := message.(*protocol.Replay); ok && m.Terms.Mode == protocol.Universal && m.Proof == nil && !m.Refunded && !m.Prices {
+		d.onceReplayed[m.Terms.ID()] = true
+	}
 	if m, ok := message.(*protocol.Changes); ok {
 		for i := range m.Escrows {
 			if e := &m.Escrows[i]; e.Terms.Mode == protocol.Universal && e.State == protocol.Refunded {
@@ -38,6 +41,13 @@ func (d *disaster) mayDoubt(b *books, id protocol.PaymentID) bool {
 	return d.onceRefunded[id] && len(b.executed[id]) == 0 || slices.ContainsFunc(b.all, func(e *entry) bool {
 		return e.Terms.ID() == id && e.Terms.Mode == protocol.Universal && e.State != protocol.Executed
 	})
+}
+
+// lostAfterReplay reports whether a break holds the key of a payment whose last hop was shown to its origin, and then lost by a second restore.
+// That hop may have executed in between, and nothing is left to tell.
+func (d *disaster) lostAfterReplay(b *books, ledger string, x protocol.Break) bool {
+	return x.Other == ledger && len(d.restored) > 1 && d.onceReplayed[x.Payment] &&
+		!slices.ContainsFunc(b.all, func(e *entry) bool { return e.Terms.ID() == x.Payment })
 }
 
 func (b *books) lists(wanted func(protocol.Break) bool) bool {
