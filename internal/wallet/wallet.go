@@ -241,6 +241,7 @@ func (w *Wallet) changed(m *protocol.Changes) {
 		e := &m.Escrows[i]
 		w.furthest = max(w.furthest, e.Cursor)
 		w.replays.Changed(e, w.home.Payments()[i])
+		w.arrivals.Changed(e)
 		w.sender.Changed(e)
 		w.receiver.PaymentChanged(e, w.home.Payments()[i])
 	}

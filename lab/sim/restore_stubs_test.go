@@ -153,3 +153,30 @@ func TestAKeyWhoseLastHopIsInDoubtPaysOnceAfterAWaiverOfUnknownKeys(t *testing.T
 		})
 	}
 }
+
+// The connector never returns, so nothing that A's wallet counts as unfinished changes when its first hop comes back.
+func TestASenderThatIsChargedAfterAWaiverHasItsPaymentListedAsUndelivered(t *testing.T) {
+	for wait := time.Duration(0); wait < time.Second; wait += 250 * ms {
+		attack(t, func(d *disaster) {
+			d.keepsFiles = true
+			d.send(time.Second, client.Universal, workload.Accept, 5*time.Minute).Receiver = "B:1"
+			d.lose("A", 0, 4*time.Second, time.Second)
+			d.lose("B", 1500*ms, 4*time.Second, time.Second)
+			d.at(4*time.Second, func() { d.named["c0"].kill(kept) })
+			d.runUntil(d.now.Add(8 * time.Second))
+			breaks := func(ledger string) *protocol.Breaks {
+				return d.do(ledger, &protocol.GetBreaks{}).Body.(*protocol.Breaks)
+			}
+			for _, name := range []string{"c0", restore.UnknownKeys} {
+				for _, ledger := range []string{"B", "A"} {
+					d.do(ledger, &protocol.Waive{Era: breaks(ledger).Era, Connector: name})
+				}
+				d.runUntil(d.now.Add(10*time.Second + wait))
+			}
+			found := breaks("B").Breaks
+			if charged := customerBalance - d.available("A", "1"); charged == 0 || !slices.ContainsFunc(found, func(x protocol.Break) bool { return x.Kind == protocol.Undelivered }) {
+				t.Errorf("the sender is charged %d, and B lists %+v", charged, found)
+			}
+		})
+	}
+}

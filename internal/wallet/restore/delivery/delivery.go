@@ -110,6 +110,18 @@ func (c *Checker) Asked(ledger string, m *protocol.Reconcile) {
 	})
 }
 
+// Changed takes any escrow of our ledger's. One that is put back need not change what look counts, as when its connector stays away.
+func (c *Checker) Changed(e *protocol.Escrow) {
+	if e.State != protocol.Executed || len(c.audits) == 0 {
+		return
+	}
+	for _, a := range c.audits {
+		if e.PreparedAt <= a.ask.Began.Add(slack) && e.Cursor > a.passed {
+			a.doubts = -1
+		}
+	}
+}
+
 // look begins a pass if a customer may have been charged since the last.
 func (a *audit) look(own *protocol.Breaks) {
 	doubts := a.orders.UnderWayTo(a.ledger, a.ask.Began.Add(slack))
