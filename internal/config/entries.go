@@ -410,6 +410,20 @@ func (n *Node) earlierEntries() ([]protocol.Entry, error) {
 	return earlier[:min(len(earlier), maxEarlier)], nil
 }
 
+// FormerPeers returns the nodes that a replica remembers in its ledger's entry and that are no longer listed, each as it last was.
+func (n *Node) FormerPeers() (former []*Member, _ error) {
+	earlier, err := n.earlierEntries()
+	slices.SortStableFunc(earlier, func(a, b protocol.Entry) int { return cmp.Compare(b.Serial, a.Serial) })
+	for i := range earlier {
+		for _, node := range earlier[i].Nodes {
+			if n.Network.Member(node.Name) == nil && !slices.ContainsFunc(former, func(m *Member) bool { return m.Name == node.Name }) {
+				former = append(former, new(memberOf(&earlier[i], node, Replica, earlier[i].Name)))
+			}
+		}
+	}
+	return former, err
+}
+
 const stolenKey = `%s has shown that it holds this node's key: revoke that with "relay keys change --stolen"`
 
 // With returns the node as it is under another directory, which must still list it.

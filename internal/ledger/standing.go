@@ -57,6 +57,9 @@ func (r *Replica) hearStanding(from string, m maystop.Answer) {
 // HasVote implements node.Voting. A demoted member has one too, since it may be promoted.
 func (r *Replica) HasVote(name string) bool { return r.group.HasMember(name) }
 
+// HasLeavers implements node.Voting.
+func (r *Replica) HasLeavers() bool { return r.group.HasUnlisted() }
+
 func (r *Replica) otherVoters() []string {
 	return slices.DeleteFunc(r.group.Voters(), func(name string) bool { return name == r.name })
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"slices"
 
 	"example.com/relay/internal/config"
@@ -10,7 +11,23 @@ import (
 // So the replicas keep their links with it until then. To everybody else, and to the cores, it has gone.
 
 // A Voting core says whether a replica still has a vote.
-type Voting interface{ HasVote(name string) bool }
+type Voting interface {
+	HasVote(name string) bool
+	// HasLeavers reports whether any that has one is not listed.
+	HasLeavers() bool
+}
+
+// recallLeavers is for a start, since the entry may have changed while this replica was down, or before it restarted.
+func (o *operated) recallLeavers(c *config.Node) {
+	if core, votes := o.bare.(Voting); !votes || c.Network.Signed == nil || !core.HasLeavers() {
+		return
+	}
+	var err error
+	if o.leavers, err = c.FormerPeers(); err != nil {
+		slog.Warn("a replica that has left the ledger's entry still has a vote, and its key cannot be recalled", "error", err)
+	}
+	o.mesh.SetDirectory(o.keepLeavers(c.Network), func(string, any) {}) // It only adds members, so no link ends.
+}
 
 // keepLeavers returns the directory for the links, given the one that the node now has.
 func (o *operated) keepLeavers(next *config.Directory) *config.Directory {

@@ -96,6 +96,7 @@ func (s *Shell) operate(core Core, mesh *link.Mesh) Core {
 	o := &operated{Core: core, bare: core, mesh: mesh, network: s.config.Network}
 	if self := s.config.Self(); self != nil {
 		o.ledger = self.Ledger
+		o.recallLeavers(s.config)
 	}
 	if s.world.Wrap != nil {
 		o.Core = s.world.Wrap(core)

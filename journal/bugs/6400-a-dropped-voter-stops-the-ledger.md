@@ -14,4 +14,4 @@
 
 **Turned down.** To refuse the entry is not enough: every other member takes it, and a node that has missed the first step sees the same jump.
 
-**Cost.** A key that is dropped and not revoked is heard by the other replicas for as long as it has a vote. They keep it only in memory, so if either of the two that are left restarts meanwhile, the ledger waits for the third, or for an entry that lists the second again.
+**Cost.** A key that is dropped and not revoked is heard by the other replicas for as long as it has a vote. At first they kept it only in memory, which was [8024](8024-a-start-forgets-a-dropped-voter.md).

@@ -80,7 +80,8 @@ func (g *Group) hastenHeir() {
 // tickHandover goes back to work if raft has given the handover up. No caller can reach a leader that has left the directory, so that does not wait to lose its vote.
 func (g *Group) tickHandover() {
 	if g.Leading() && !slices.Contains(g.Listed.All, g.Self) {
-		g.handOver(g.view.Latest().Roster)
+		listed := slices.DeleteFunc(slices.Clone(g.view.Latest().Roster.Members), func(m roster.Member) bool { return !slices.Contains(g.Listed.All, m.Name) })
+		g.handOver(roster.Roster{Members: listed})
 	}
 	if g.heir != nil && (!g.leading || g.raft.BasicStatus().LeadTransferee == raft.None) {
 		g.heir = nil

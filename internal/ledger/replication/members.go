@@ -28,7 +28,12 @@ func (g *Group) Size() int { return len(g.view.Settled.Roster.Members) }
 // HasMember reports whether a replica is one, by any roster that binds.
 func (g *Group) HasMember(name string) bool { return g.view.Has(roster.ID(name)) }
 
-// Alone reports whether that is one.
+// HasUnlisted reports whether any such has left the directory.
+func (g *Group) HasUnlisted() bool {
+	return slices.ContainsFunc(g.view.Names(), func(name string) bool { return !slices.Contains(g.Listed.All, name) })
+}
+
+// Alone reports whether the ledger has one member.
 func (g *Group) Alone() bool { return g.Size() == 1 }
 
 // Serial is that of the directory's entry by which the members were chosen, or zero while they are changing.
