@@ -16,3 +16,4 @@ To excuse every voter for the minute would have been simpler, but a slow replica
 **Cost.** Such a winner keeps the lead for a minute though its disk is slow, unless that hangs.
 
 **What is left.** One seed of the 48 still has two new terms with a leader. In it the same replica is elected twice, since votes that wait for syncs of 900 ms let another stand meanwhile. The lead does not move, but the ledger has none for 5 s.
+The test does not fail by chance: in 20 runs, on one thread and on four, each of its twelve cases had the same digest of all its messages.
