@@ -47,6 +47,18 @@ func TestAVoterRestartsBesideOneThatWasDropped(test *testing.T) {
 	d.commit("A:3")
 }
 
+func TestADroppedVoterStillCountsAfterTheOtherHasRestarted(test *testing.T) {
+	slow.Test(test)
+	d := newDropping(test)
+	d.net.Kill("A/1")
+	d.commit("A:1")
+	time.Sleep(15 * time.Second) // A/1 is demoted, so that a restart need not hear from it.
+	d.drop("A/0", "A/2")
+	d.net.Kill("A/0")
+	d.check(d.net.Start("A/0"))
+	d.commit("A:2")
+}
+
 func TestAnEntryThatDropsTheLeaderAndAnotherVoterDoesNotStopTheLedger(test *testing.T) {
 	slow.Test(test)
 	d := newDropping(test)

@@ -65,6 +65,9 @@ func (g *Gate[P]) weight(l *lane[P], distance time.Duration) int {
 // While its payments are prompt it may have one more than it has earned, so that slow lanes cannot shut it out.
 // So may one whose orders have waited for long, since only a payment can show that it is prompt again.
 func (g *Gate[P]) free(now protocol.Instant, l *lane[P]) int {
+	if g.blocked(now) {
+		return 0
+	}
 	own, spare := l.earned-l.used, g.spare()*whole
 	if l.stalled {
 		// What is stuck keeps its credits, or more would be sent after it. But a scout may find that the way is clear.
@@ -165,7 +168,7 @@ func (g *Gate[P]) end(now protocol.Instant, p *Place[P]) {
 	l := p.lane
 	l.ended, g.ended, g.fresh = now, now, 0
 	g.setStalled(l, false)
-	g.earn(l, l.rate+1/max(rateMemory, now.Sub(p.entered)-p.distance-l.slope.slowness-g.Lag()).Seconds())
+	g.earn(l, l.rate+1/max(rateMemory, now.Sub(p.entered)-p.distance-l.slope.slowness-g.Lag()-g.disks()).Seconds())
 }
 
 // restore gives a lane the credits for its usual demand, at the first prompt payment after some that took far longer than credits let a queue grow.

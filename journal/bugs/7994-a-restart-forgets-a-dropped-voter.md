@@ -1,10 +1,10 @@
-# 8024. After an entry drops a voter, a replica that starts cannot rejoin, and the change never ends
+# 7994. After an entry drops a voter, a replica that starts cannot rejoin, and the change never ends
 
 - State: fixed
 - Class: D
 - Takes: a ledger's entry that is signed without `relay ledger replicas`, and a replica that is down or restarts
-- Found by: an independent trial
-- Tests: `TestAReplicaThatWasDownWhenAVoterWasDroppedEndsTheChange`, `TestAVoterRestartsBesideOneThatWasDropped`, `TestAnEntryThatDropsTheLeaderAndAnotherVoterDoesNotStopTheLedger`
+- Found by: a review, and an independent trial
+- Tests: `TestADroppedVoterStillCountsAfterTheOtherHasRestarted`, `TestAReplicaThatWasDownWhenAVoterWasDroppedEndsTheChange`, `TestAVoterRestartsBesideOneThatWasDropped`, `TestAnEntryThatDropsTheLeaderAndAnotherVoterDoesNotStopTheLedger`
 
 **How it showed.** It is what the fix of [6400](6400-a-dropped-voter-stops-the-ledger.md) missed. C was down, and an entry dropped B. C then started, and waited for B for good, though that was running. So B kept its vote, and the ledger stopped when it was stopped, as its status advised.
 Also, when an entry dropped the leader and a second of three, nobody was served.
