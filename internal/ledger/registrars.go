@@ -20,46 +20,22 @@ var errUnwitnessed = errors.New("every replica has restarted, and too few of its
 // maxRegistrars allows for two faulty ones, and keeps a notary's work from growing with the network.
 const maxRegistrars = 7
 
-// maxReserves bounds the links that a leader tries while its registrars are silent.
-const maxReserves = 3 * maxRegistrars
-
 // registrars are the notaries that keep a ledger's heads, and the recalls of its demotions.
 type registrars struct {
 	names []string
 	f     int // How many may be wrong.
-
-	// If none is pinned, any may be a stranger that never runs, so a start cannot insist on a quorum.
-	// So many that show a head will then do, and the next in rank stand in if fewer answer. It is zero with pins.
-	enough   int
-	reserves []string
 }
 
 // registrarsOf chooses among those that a replica would ask for the time. One more or fewer of them changes at most one choice.
 func registrarsOf(c *config.Node, ledger string) registrars {
-	keepers := timekeepersOf(c)
-	names := keepers.names
+	names := timekeepersOf(c).names
 	ranks := map[string]protocol.Hash{}
 	for _, name := range names {
 		ranks[name] = protocol.Digest("registrar", &ledger, &name)
 	}
 	slices.SortFunc(names, func(a, b string) int { x, y := ranks[a], ranks[b]; return bytes.Compare(x[:], y[:]) })
-	n := min(len(names), maxRegistrars)
-	k := registrars{names: names[:n:n], f: max(n-1, 0) / 3}
-	if len(c.Trust.Keys().Notaries) == 0 {
-		k.enough, k.reserves = keepers.f+1, names[n:min(len(names), n+maxReserves)]
-	}
-	return k
-}
-
-// all yields them in order of rank, with the reserves.
-func (k *registrars) all(yield func(string) bool) {
-	for _, names := range [...][]string{k.names, k.reserves} {
-		for _, name := range names {
-			if !yield(name) {
-				return
-			}
-		}
-	}
+	names = names[:min(len(names), maxRegistrars)]
+	return registrars{names, max(len(names)-1, 0) / 3}
 }
 
 // quorum is so many that any two such sets share a sound registrar.
@@ -82,7 +58,7 @@ func (l *leader) stepRegistrars(from string, input any) bool {
 	case node.Down:
 		delete(l.lodgings, from)
 	case *protocol.Witness:
-		if !slices.Contains(l.registrars.names, from) && !slices.Contains(l.registrars.reserves, from) {
+		if !slices.Contains(l.registrars.names, from) {
 			return false
 		}
 		g := &lodging{from: l.ticks}
@@ -98,11 +74,7 @@ func (l *leader) stepRegistrars(from string, input any) bool {
 }
 
 func (l *leader) askRegistrars() {
-	names := l.registrars.names
-	if l.ticks >= l.witnessTicks() && (len(l.lodgings) < l.registrars.enough || l.unwitnessed()) {
-		names = slices.Collect(l.registrars.all)
-	}
-	for _, name := range names {
+	for _, name := range l.registrars.names {
 		if l.lodgings[name] == nil {
 			l.out.Send(name, &protocol.Lodge{})
 		}
@@ -120,31 +92,14 @@ func (l *leader) registrarsAgree() bool {
 	return n >= l.registrars.quorum()
 }
 
-// enoughShowHeads reports whether a sound notary has shown a head that these disks have, if none is pinned.
-// One that has none may be new, or have lost its disk.
-func (l *leader) enoughShowHeads() bool {
-	n := 0
-	for _, g := range l.lodgings {
-		if l.ticks >= g.from && g.shown != (protocol.Head{}) && l.book.History().Has(g.shown) {
-			n++
-		}
-	}
-	return l.registrars.enough > 0 && n >= l.registrars.enough
-}
-
 // lodge sends the head once a second. While a member is away, one old disk is enough to lose a commit, so it then sends each.
 func (l *leader) lodge() {
 	index, urgent := l.book.History().Head().Index, !l.group.Whole()
 	if l.awaitingWitnesses() || !urgent && l.ticks < l.lodgeTick {
 		return
 	}
-	answering := 0
-	for name := range l.registrars.all {
-		g := l.lodgings[name]
-		if g == nil {
-			continue
-		}
-		if answering++; answering <= maxRegistrars && l.ticks >= g.from && g.lodged < index {
+	for _, name := range l.registrars.names {
+		if g := l.lodgings[name]; g != nil && l.ticks >= g.from && g.lodged < index {
 			g.lodged, l.lodgeTick = index, l.ticks+tellTicks
 			if m := (&protocol.Lodge{Head: l.signedHead(), After: g.shown}); urgent {
 				l.out.Send(name, m)

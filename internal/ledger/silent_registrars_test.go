@@ -44,7 +44,7 @@ func (c *cluster) servesAfterARestart(notariesDown ...string) bool {
 }
 
 func TestNotariesThatNeverRunKeepNoLedgerFromStarting(t *testing.T) {
-	t.Parallel()
+	bugs.Open(t, 8020, bugs.Always)
 	for _, strangers := range []int{1, 3, 23} {
 		if !withStrangers(t, strangers).servesAfterARestart("n0") {
 			t.Errorf("with %d of them it serves nobody", strangers)
@@ -52,41 +52,16 @@ func TestNotariesThatNeverRunKeepNoLedgerFromStarting(t *testing.T) {
 	}
 }
 
-func TestALedgerThatHasGoneBackIsStoppedAmongNotariesThatNeverRun(t *testing.T) {
-	t.Parallel()
-	for _, strangers := range []int{3, 23} {
-		c := withStrangers(t, strangers).up()
-		c.pass(5 * time.Second)
-		withDisksGoneBack(c)
-		unanswered := c.unanswered("wallet", "1")
-		if c.pass(10 * time.Second); !unanswered() || !c.haltedByARegistrar() {
-			t.Errorf("with %d of them it is not stopped", strangers)
-		}
-	}
-}
-
-func TestAStartWithoutAQuorumNeedsTwoNotariesThatShowHeadsAndNoPins(t *testing.T) {
-	t.Parallel()
-	if !newCluster(t, 3, 0).servesAfterARestart("n0", "n1", "n2") {
-		t.Error("it does not serve on the word of two")
-	}
-	if newCluster(t, 3, 0).servesAfterARestart("n0", "n1", "n2", "n3") {
-		t.Error("it serves on the word of one")
-	}
-	c := newCluster(t, 3, 0)
-	var err error
-	c.trust, err = c.directory.Pin(1, c.directory.Names(config.Notary))
-	if must(t, err); c.servesAfterARestart("n0", "n1", "n2") {
-		t.Error("it serves without a quorum of those that are pinned")
-	}
-}
-
-func TestNotariesThatHaveNoHeadDoNotStandInForAQuorum(t *testing.T) {
+// Three registrars miss the last transfers, and only those are up when the ledger starts on old disks.
+func TestRegistrarsWithStaleHeadsDoNotStandInForAQuorum(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.pass(2 * time.Second)
+	c.setRegistrarsDown(true, "n0", "n1", "n2")
 	withDisksGoneBack(c)
-	c.wipeRegistrars()
-	c.setRegistrarsDown(true, "n0", "n1")
+	c.setRegistrarsDown(true)
+	c.setRegistrarsDown(false, "n0", "n1", "n2")
 	unanswered := c.unanswered("wallet", "1")
 	if c.pass(10 * time.Second); !unanswered() || !errors.Is(c.leader().replica.Unready(), errUnwitnessed) {
 		t.Error("it serves")

@@ -209,9 +209,9 @@ func (l *leader) endWait() {
 	}
 }
 
-// unwitnessed reports whether to wait for the registrars. Without a quorum it takes a few that are not pinned, or every caller, or the operator's word.
+// unwitnessed reports whether to wait for the registrars. Without them it takes every caller, or the operator's word.
 func (l *leader) unwitnessed() bool {
-	return !l.group.Witnessed && !l.registrarsAgree() && (l.appliedTicks < l.witnessTicks() || len(l.witnesses.awaited) > 0 && l.vouch == nil && !l.enoughShowHeads())
+	return !l.group.Witnessed && !l.registrarsAgree() && (l.appliedTicks < l.witnessTicks() || len(l.witnesses.awaited) > 0 && l.vouch == nil)
 }
 
 func (w *witnesses) forget(name string) {
