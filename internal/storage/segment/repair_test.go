@@ -39,7 +39,7 @@ func firstSegment(t *testing.T) (vfs.FS, map[string][]byte) {
 
 // repaired harms a file, and returns what Repair makes of it.
 func repaired(disk vfs.FS, path string, harmed []byte) []byte {
-	check(files.Replace(disk, path, harmed))
+	check(files.Replace(disk, path, bytes.Clone(harmed))) // Under the race detector, a disk in memory spoils what it is given.
 	must(Repair(disk, dir, keysIn))
 	return must(files.Read(disk, path))
 }
