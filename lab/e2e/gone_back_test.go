@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/testkit/slow"
 )
@@ -56,7 +57,7 @@ func (p *payroll) confirmed() []client.Order {
 }
 
 // Under load, every replica of the sender's ledger is given an old disk or an empty one. The wallet's folder goes back with them,
-// and the connector restarts, so all that shows the loss is the connector's file of heads. No key may pay twice.
+// the notaries are down and the connector restarts, so all that shows the loss is the connector's file of heads. No key may pay twice.
 func TestDisksThatArePutBackWithoutAWordAreRefused(t *testing.T) {
 	slow.Test(t)
 	for _, replicas := range []int{1, 3} {
@@ -130,6 +131,8 @@ func putBackWithoutAWord(t terminal, replicas int, old bool) {
 	lost := p.confirmed()[kept+16:]
 	b.up("K")
 	b.wait("B/wallet")
+	notaries := b.net.Directory.Names(config.Notary)
+	b.down(notaries...)
 	b.up(firm...)
 	before := received()
 	repeats, cancel := context.WithTimeout(t.Context(), 3*time.Second)
@@ -161,6 +164,7 @@ func putBackWithoutAWord(t terminal, replicas int, old bool) {
 
 	// The right disks are found. Nothing is lost, and the era goes on.
 	b.down(firm...)
+	b.up(notaries...)
 	each(ledger, "rm -r DATA && cp -a DATA.right DATA")
 	b.up(firm...)
 	b.wait(append(firm, "K")...)
