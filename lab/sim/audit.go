@@ -106,7 +106,7 @@ func (a *audit) facts(id protocol.PaymentID) *facts {
 // overhear sees every message as it is sent, even one that will never arrive.
 func (a *audit) overhear(from *machine, message wire.Value) {
 	if _, leading := message.(*protocol.Leading); a.disaster != nil && !leading {
-		a.disaster.noteRefunds(message)
+		a.disaster.noteUnpaid(message)
 		return
 	}
 	switch m := message.(type) {

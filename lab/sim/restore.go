@@ -33,7 +33,7 @@ type disaster struct {
 	// These have the payments that either end was told were paid, and whose sender was told of a refund after the last restore.
 	toldPaid     map[protocol.PaymentID]*order
 	toldRefunded map[protocol.PaymentID]bool
-	onceRefunded map[protocol.PaymentID]bool // A ledger has shown a universal hop of it as refunded, which a restore may since have lost.
+	onceUnpaid   map[protocol.PaymentID]bool // A ledger has shown a universal hop of it as held or refunded, which a restore may since have lost.
 	// waived says that an operator has opened a ledger without some connector. A final answer may then turn into paid.
 	waived bool
 	gone   *machine // A connector that never comes back, and so keeps what it was paid.
@@ -82,7 +82,7 @@ func playDisaster(seed uint64, trace io.Writer, draw func(*disaster)) (result Re
 	d.remits = seed/Remittances == 1
 	d.received = map[*order][]client.State{}
 	d.toldPaid, d.toldRefunded = map[protocol.PaymentID]*order{}, map[protocol.PaymentID]bool{}
-	d.onceRefunded = map[protocol.PaymentID]bool{}
+	d.onceUnpaid = map[protocol.PaymentID]bool{}
 	d.disaster, d.paidBefore = d, map[protocol.PaymentID]bool{}
 	defer func() {
 		result = Result{Seed: seed, Err: asError(recover()), Digest: d.digest.Sum64(), Counts: d.counts}

@@ -22,20 +22,20 @@ func (d *disaster) heard(o *order, answer client.Payment) {
 	}
 }
 
-// noteRefunds takes every message as it is sent.
-func (d *disaster) noteRefunds(message wire.Value) {
+// noteUnpaid takes every message as it is sent.
+func (d *disaster) noteUnpaid(message wire.Value) {
 	if m, ok := message.(*protocol.Changes); ok {
 		for i := range m.Escrows {
-			if e := &m.Escrows[i]; e.Terms.Mode == protocol.Universal && e.State == protocol.Refunded {
-				d.onceRefunded[e.Terms.ID()] = true
+			if e := &m.Escrows[i]; e.Terms.Mode == protocol.Universal && e.State != protocol.Executed {
+				d.onceUnpaid[e.Terms.ID()] = true
 			}
 		}
 	}
 }
 
-// mayDoubt reports whether a universal payment has a hop that has not executed, or has none left of those that were refunded.
+// mayDoubt reports whether a universal payment has a hop that has not executed, or has none left of those that were held or refunded.
 func (d *disaster) mayDoubt(b *books, id protocol.PaymentID) bool {
-	return d.onceRefunded[id] && len(b.executed[id]) == 0 || slices.ContainsFunc(b.all, func(e *entry) bool {
+	return d.onceUnpaid[id] && len(b.executed[id]) == 0 || slices.ContainsFunc(b.all, func(e *entry) bool {
 		return e.Terms.ID() == id && e.Terms.Mode == protocol.Universal && e.State != protocol.Executed
 	})
 }
