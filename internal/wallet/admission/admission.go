@@ -79,6 +79,8 @@ func (a *Account[P]) Moving() int { return a.moving }
 // A Place is one payment's standing at the gate. It lives in the payment, so that no step need look anything up.
 type Place[P any] struct {
 	Account *Account[P]
+	// Given is how long its order had until its deadline. The gate's owner sets it after Open, and zero stands for ample time.
+	Given time.Duration
 
 	payment  P
 	lane     *lane[P]

@@ -30,7 +30,7 @@ const (
 	// together would otherwise begin together, and travel as a convoy that leaves every node idle while it is at the others.
 	paceGain = 125
 
-	// whole is the weight of a credit. A payment over a distance needs only a part of one.
+	// whole is the weight of a credit. A payment over a distance needs only a part of one, and one with a near deadline more than one.
 	whole = 1 << 10
 )
 
@@ -45,6 +45,7 @@ type lane[P any] struct {
 	quota        int // How many more may begin before the next review, if it is refusing orders.
 
 	took, usualTook time.Duration // Moving averages of its payments' times: of the latest, and of those while it had no line.
+	lenient         time.Duration // For how much longer near deadlines do not shorten its target.
 
 	entered, ended protocol.Instant // When a payment last took a credit, and when one last ended or the lane was last empty.
 	lined          protocol.Instant // When its line last began.
@@ -56,9 +57,9 @@ type lane[P any] struct {
 	lines[P]
 }
 
-// weight is the part of a credit with which a payment over some distance has the whole target for its queues.
-func (g *Gate[P]) weight(l *lane[P], distance time.Duration) int {
-	return int(whole * g.target() / (g.target() + distance + l.slope.slowness))
+// weight is the part of a credit with which a payment over some distance has its target for its queues.
+func (g *Gate[P]) weight(p *Place[P], distance time.Duration) int {
+	return int(whole * g.target() / (g.targetFor(p) + distance + p.lane.slope.slowness))
 }
 
 // free is how many more payments a lane has credits for. Beyond its own, it may borrow what the wallet has left, up to the spare.
@@ -130,7 +131,7 @@ func (g *Gate[P]) take(now protocol.Instant, p *Place[P]) {
 	if l.used == 0 {
 		l.ended, l.stalled = now, false
 	}
-	g.weigh(p, g.weight(l, l.distance))
+	g.weigh(p, g.weight(p, l.distance))
 	p.entered, p.ahead, l.entered = now, l.holders.Len(), now
 	l.quota--
 	l.holders.Push(entrant[P]{p, now})
@@ -206,6 +207,7 @@ func (g *Gate[P]) reviewCredits(now protocol.Instant, l *lane[P], elapsed time.D
 		l.usualTook += time.Duration(float64(l.took-l.usualTook) * float64(elapsed) / float64(usualMemory))
 	}
 	l.usualTook = min(l.usualTook, l.took+noQueue)
+	l.reviewLeniency(elapsed)
 	l.quota = min(max(l.quota, 0), fewSpare) + int(elapsed*time.Duration(l.earned/whole+g.spare())*paceGain/100/min(max(l.took, time.Millisecond), g.target())) + 1
 	l.arrivals /= 1 + float64(elapsed)/float64(rateMemory)
 	g.earn(l, l.rate/(1+float64(elapsed)/float64(rateMemory)))

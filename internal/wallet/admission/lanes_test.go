@@ -19,6 +19,7 @@ type road struct {
 	fixed     time.Duration // Zero if nothing arrives.
 	told      time.Duration // The part of that which the listings show.
 	beats     time.Duration // And the part that its further hops take.
+	given     time.Duration // Until each order's deadline.
 	capacity  int           // In a second, or zero for no end.
 	sender    string        // Empty for a new one each time.
 
@@ -57,6 +58,7 @@ func (w *town) order(r *road) *ride {
 	}
 	p := &ride{road: r, ordered: w.now}
 	w.Open(&p.Place, p, sender, r.name)
+	p.Given = r.given
 	w.Join(w.now, &p.Place)
 	w.letIn()
 	return p

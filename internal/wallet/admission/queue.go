@@ -225,7 +225,7 @@ func (g *Gate[P]) Expect(p *Place[P], d, beats time.Duration) {
 	p.distance = min(d, max(2*d-unnoticed, 0), 2*MaxTransit) + beats
 	g.usual += (p.distance - g.usual) / 16
 	if l.distance += (p.distance - l.distance) / 4; p.weight > 0 {
-		g.weigh(p, g.weight(l, p.distance))
+		g.weigh(p, g.weight(p, p.distance))
 	}
 }
 

@@ -18,6 +18,11 @@ const (
 	// slowQueue is for a usual demand that is refused. The network may have become slower, and then needs longer queues to carry as much.
 	slowQueue  = 200 * time.Millisecond
 	mostTarget = 800 * time.Millisecond
+	// If a way narrows, what is under way takes that many times longer, and its work is wasted if it then runs out of time.
+	// So a payment's target is at most one in queueShare of the time that it was given.
+	queueShare = 8
+	// That ends once a lane carries under keepingUp of its usual demand, and its line has filled lenientLine of its room.
+	keepingUp, lenientLine = 0.85, 0.6
 	// On a full machine an order spends longer by fullWait before it has a credit, and after it has given that back.
 	fullWait = 50 * time.Millisecond
 
@@ -53,6 +58,22 @@ func (g *Gate[P]) disks() time.Duration {
 }
 
 func (g *Gate[P]) target() time.Duration { return g.queueTarget() + g.disks() }
+
+// targetFor is shorter for a payment with a near deadline. It stays above what its lane takes with no queue, which must be known, or the credits would dwindle.
+func (g *Gate[P]) targetFor(p *Place[P]) time.Duration {
+	if p.Given <= 0 || p.lane.took == 0 || p.lane.lenient > 0 {
+		return g.target()
+	}
+	unqueued := max(p.lane.usualTook, leastUsual) + noQueue
+	return min(g.queueTarget(), max(p.Given/queueShare, unqueued)) + g.disks()
+}
+
+// reviewLeniency keeps near deadlines from making a line that is refused. A way that has become slower looks like a queue at first, and needs all its credits.
+func (l *lane[P]) reviewLeniency(elapsed time.Duration) {
+	if l.lenient = max(l.lenient-elapsed, 0); l.long() && l.rate < keepingUp*l.usual && l.waiting > int(lenientLine*l.usual*grace.Seconds()) {
+		l.lenient = usualMemory
+	}
+}
 
 // queueTarget is short in a surge on a full machine even before we refuse, or the busiest wallets alone would make room for all the others.
 func (g *Gate[P]) queueTarget() time.Duration {

@@ -84,6 +84,7 @@ func (s *Sender) take(slot protocol.Slot, n note) *payment {
 	p.waiters = p.firstWaiter[:0]
 	s.payments[slots.KeyOf(&slot)] = p
 	s.gate.Open(&p.place, p, slot.Payer, s.laneTo(n.Order.Receiver.Ledger))
+	p.place.Given = p.Deadline.Sub(s.now)
 	return p
 }
 
