@@ -2,7 +2,9 @@
 
 **The problem.** `meridian` at 120 million an hour is prompt but for spells of 6 to 10 s, about every 30 s, in which the mean write takes ten times as long. The slowest payments then wait 1.2 s for their first lock, and 0.8% are refused. [Earlier work](after-a-stall.md#a-spell-of-slow-syncs) had blamed the door.
 
-**The decision.** A leader tells its wallet how long its syncs take, and the wallet adds 14 of them to its target, up to a second. That ends the wait at the door. **It does not make the syncs fewer,** and we did not run `meridian` with it.
+**The decision.** The door stays as it was. We built [an allowance](slow-syncs-allowance.patch): a leader tells its wallet how long its syncs take, and the wallet adds 14 of them to its target, up to a second. On small networks that ended the wait at the door.
+**Its one run at full size collapsed,** so we took it out. `meridian` at 120 million (d6884830, seed 8164) was prompt until its first spell, and then never recovered: 69% were paid, notaries took nearly three times their usual CPU, and 76,475 escrows were held too long. Four runs without it had paid 96 to 99% with no breach.
+That is one run on another host, and it also had the first form of the rule for jams, so it does not prove the cause. But the door's refusals are what keeps a spell from filling the notaries, and the allowance removes them.
 
 ## Whose spells are they?
 

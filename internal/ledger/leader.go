@@ -43,7 +43,6 @@ type leader struct {
 	concludeAt int // The tick before which it proposes no further Conclude.
 
 	beating
-	syncs protocol.Syncs // What the wallet was last told.
 
 	reads     reads
 	lookups   lookups
@@ -98,7 +97,6 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.callers.Tick()
 		l.tickHeads()
 		l.tickBeat()
-		l.tickSyncs()
 		l.reads.first.tick(l.ticks)
 		l.asker.Tick()
 		l.callAbsent()
@@ -147,7 +145,6 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		}
 		if c := l.caller(member); c.Wallet {
 			l.tellBeat(c)
-			l.tellSyncs(c)
 		}
 	case *protocol.Beat:
 		l.hearBeat(member, m.Every)

@@ -1359,12 +1359,29 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [7920](7920-a-loss-that-no-registrar-heard-of.md) | A | A ledger serves on from old disks if no notary heard of what they lack, and a repeated order can then pay twice | a review (K5, K12) | **open** | `TestALedgerWhoseDisksGoBackByUnderASecondServesNoOldBalance` |
 | [7921](7921-a-majority-that-restarts-waits-for-the-third.md) | A | Two sound replicas wait for an operator if one of them restarts before the third has been demoted | a review (K22) | **open** | `TestASoundMajorityServesUnattendedThoughTheThirdNeverReturnsFromAPowerCut` |
 | [7940](7940-an-untraced-payment-pays-again.md) | A | If the operator opens a ledger that lists an `untraced` payment, a repeat of that order pays again | a review (K5) | **open** | `TestAKeyPaysOnceThoughTheOperatorOpensWithAnUntracedPayment` |
-| [7990](7990-a-refunded-order-never-ends-again.md) | E | An order that was told `refunded` gets no answer after a restore, for good | a review | **open** | `TestARefundedOrderThatTheBackupLacksIsToldRefundedAgain` |
+| [7960](7960-sparse-lanes-keep-a-network-late.md) | B | Wallets of a large network go on locking payments while all are late, and so keep it late | a benchmark | fixed | `TestSparseLanesDoNotKeepAFullMachineLate` |
+| [7961](7961-a-busy-node-is-taken-for-a-lossy-line.md) | E | A node that is only busy is taken to be on a lossy line | a benchmark | fixed | `TestRepeatsThatWereNotNeededAreNoLoss` |
+| [7990](7990-a-refunded-order-never-ends-again.md) | D | An order that was told `refunded` never ends again after a restore | a review, and an independent trial of the fixes for 5491 and 7940 | fixed | `TestARefundedOrderThatTheBackupLacksIsToldRefundedAgain` |
 | [7991](7991-a-final-answer-is-lost-with-the-wallets-disk.md) | B | A universal order's final answer can change after a restore, if its wallet's disk is lost too | a review (G49, K37) | **open** | `TestARefundedOrderIsNotChargedThoughItsWalletsDiskIsLostWithItsLedger` |
 | [7992](7992-a-paid-order-is-listed-as-pending.md) | B | After a restore, the list of payments under way has orders that were told `paid` | an independent trial (G49) | **open** | `TestAPaidOrderIsNotListedAsPendingAfterARestore` |
 | [7993](7993-a-slewed-clock-with-no-notary-to-ask.md) | A | A lone replica whose clock runs fast while its notaries are down expires escrows early | a review (K12) | **open** | `TestALoneClockThatIsSlewedWhileItsNotariesAreDownCutsShortNoEscrow` |
-| [7994](7994-a-restart-forgets-a-dropped-voter.md) | D | An entry that drops a voter outright stops the ledger if another replica then restarts | a review (K40) | **open** | `TestADroppedVoterStillCountsAfterTheOtherHasRestarted` |
-| [7995](7995-a-takeover-waits-after-loss-or-load.md) | E | A standby takes up to 9 s to replace a hung node after packets were lost, or on a busy machine | a review | **open** | `TestAHungNodeIsReplacedInTwoSecondsAfterLossOrOnABusyMachine` |
+| [7994](7994-a-restart-forgets-a-dropped-voter.md) | D | After an entry drops a voter, a replica that starts cannot rejoin, and the change never ends | a review, and an independent trial | fixed | `TestADroppedVoterStillCountsAfterTheOtherHasRestarted` |
+| [7995](7995-a-takeover-waits-after-loss-or-load.md) | E | On a busy machine, a standby takes 9 s to replace the second node that hangs in a minute | a review | **open** | `TestASecondHangInAMinuteIsMetInTwoSecondsOnABusyMachine` |
 | [7996](7996-a-receivers-wallet-hides-a-payment.md) | A | After `relay ledger waive --unknown-keys`, a receiver's wallet that hides a lost payment can have it paid again | a review (K5) | **open** | `TestAKeyPaysOnceThoughItsReceiversWalletHidesItAfterAWaiver` |
+| [8000](8000-a-silent-origin-delays-every-webhook.md) | E | One silent sender's wallet keeps all of a receiving wallet's webhooks 3 s late | a review of the fix for 2684 | fixed | `TestAnOutcomeThatIsHeldUpDelaysNoOther` |
+| [8002](8002-a-long-order-has-no-stub.md) | A | A restore cannot put back a payment whose order was long, and a repeat may pay again | a review (K5) | fixed | `TestALongOrderIsPutBackFromItsLastHop` |
+| [8003](8003-the-next-holder-hears-of-a-payment.md) | B | An account's next holder is told of the last holder's payment | an independent trial of the fix for 2684 | fixed | `TestTheNextHolderIsNotToldOfTheLastOnesPayment` |
+| [8004](8004-a-last-holders-key-pays-twice.md) | A | A last holder's key pays again, with the next holder's money, once its break is closed | an independent trial of the fix for 6040 | fixed | `TestALastHoldersKeyStaysUsedOnceItsBreakIsClosed` |
+| [8005](8005-a-next-holders-payments-are-blocked.md) | A | A second restore takes a new holder's own payments for the last holder's | an independent trial of the fix for 6040 | fixed | `TestALaterRestorePutsBackTheNextHoldersOwnPayments` |
+| [8006](8006-a-hop-in-doubt-frees-a-key.md) | A | After `--unknown-keys`, a payment whose last hop is in doubt can be paid again | an independent trial of the fix for 6050 | fixed | `TestAKeyWhoseLastHopIsInDoubtPaysOnceAfterAWaiverOfUnknownKeys` |
+| [8007](8007-two-restores-within-an-hour.md) | A | A new holder's own payments wait for the operator if a second restore loses them within an hour of the first | an independent trial of the fix for 8005 | **open** | `TestANextHoldersPaymentIsPutBackThoughASecondRestoreFollowsWithinTheHour` |
+| [8008](8008-the-audit-calls-a-true-doubt-false.md) | E | The simulator's audit reports a true doubt as a breach | a run of the slow tests | fixed | `TestTwoRestoresPutEveryHopBackThoughTheHorizonIsShort` |
+| [8009](8009-no-break-for-a-payment-that-came-back-late.md) | E | A sender is charged after a waiver, and no break says that its receiver is unpaid | an independent trial of the fix for 8006 | fixed | `TestASenderThatIsChargedAfterAWaiverHasItsPaymentListedAsUndelivered` |
+| [8020](8020-listed-notaries-keep-a-ledger-from-starting.md) | E | Notaries that are listed and never run can keep a ledger from starting | an independent trial | **open** | `TestNotariesThatNeverRunKeepNoLedgerFromStarting` |
+| [8021](8021-a-restart-waits-for-notaries.md) | E | After all its replicas restart, a ledger takes no payment while its notaries and one connector are down | an independent trial | **open** | `TestALedgerRestartsWhileItsNotariesAndAConnectorAreDown` |
+| [8022](8022-a-restart-beside-a-demoted-replica-waits-for-notaries.md) | E | With one replica lost, a ledger stops if another restarts just as its notaries go down | an independent trial | **open** | `TestAVoterRestartsBesideADemotedReplicaAsItsRegistrarsGoDown` |
+| [8023](8023-a-fresh-notary-denies-a-recall.md) | A | After notaries get fresh stores, one old replica disk can lose confirmed transfers | an independent trial | fixed | `TestRegistrarsThatHaveLostTheirStoresDoNotDenyARecall` |
+| [8040](8040-another-sites-loss-delays-takeovers.md) | E | Loss on another site's line delays every takeover by 4 s, even after a kill | an independent trial | fixed | `TestAnotherSitesLossDoesNotMakeAReplicasLineSeemFull` |
+| [8041](8041-an-unheard-connector-delays-takeovers.md) | E | One connector that no wallet has heard from makes every wallet's takeover miss 2 s | an independent trial | fixed | `TestAConnectorThatNobodyHasHeardFromDoesNotDelayAWalletsTakeover` |
 
 <!-- lab/bugs/list ends here. -->

@@ -137,7 +137,6 @@ type Group struct {
 	onlyWarned   bool // The last was a mere warning, which puts off no error.
 
 	syncing            bool
-	syncTimes          syncTimes
 	savingBlock        bool
 	syncTick           int      // When the sync under way began.
 	thisSync, nextSync []func() // What waits for the sync under way, and for the one after.
@@ -248,7 +247,6 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 		g.tickCopies()
 		g.tickHandover()
 		g.tickLaggard()
-		g.tickSyncTimes()
 		g.recallIfStranded()
 		g.tickRoster()
 		g.tickWitness()
@@ -335,13 +333,11 @@ func (g *Group) Flush() {
 	if g.dirty() && !g.syncing {
 		g.syncing, g.thisSync, g.nextSync = true, g.nextSync, nil
 		g.syncTick, g.syncRace = g.ticks, g.endRace
-		g.syncTimes.began = g.now
 		g.keeping.syncs++
 		g.beginSync()
 		g.do(g.sync(), func() {
 			g.Log.Done()
 			g.endSync()
-			g.timeSync()
 			waiting := g.thisSync
 			g.syncing, g.savingBlock, g.thisSync = false, false, nil
 			for _, then := range waiting {

@@ -169,7 +169,7 @@ func (g *Gate[P]) end(now protocol.Instant, p *Place[P]) {
 	l := p.lane
 	l.ended, g.ended, g.fresh = now, now, 0
 	g.setStalled(l, false)
-	g.earn(l, l.rate+1/max(rateMemory, now.Sub(p.entered)-p.distance-l.slope.slowness-g.Lag()-g.disks()).Seconds())
+	g.earn(l, l.rate+1/max(rateMemory, now.Sub(p.entered)-p.distance-l.slope.slowness-g.Lag()).Seconds())
 }
 
 // restore gives a lane the credits for its usual demand, at the first prompt payment after some that took far longer than credits let a queue grow.

@@ -58,7 +58,7 @@ func (g *Gate[P]) overrun() bool { return g.scarce >= famineTime || g.jam.behind
 // Jammed reports whether the whole network seems late from overload, so that any more work would keep it so.
 func (g *Gate[P]) Jammed() bool {
 	j := &g.jam
-	if g.overrun() && g.used > 0 && g.reviewed.Sub(j.awaited) > jamTime+g.usual+g.disks() {
+	if g.overrun() && g.used > 0 && g.reviewed.Sub(j.awaited) > jamTime+g.usual {
 		return true
 	}
 	return j.late == jamArrivals && (g.Lag() >= jamLag || j.behind) && g.reviewed.Sub(j.arrived).Abs() < longestHold

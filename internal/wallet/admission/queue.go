@@ -242,7 +242,7 @@ func (g *Gate[P]) Usual() time.Duration { return g.usual }
 func (g *Gate[P]) Arrived(now protocol.Instant, p *Place[P]) {
 	if l := p.lane; p.weight > 0 {
 		g.time(now, p)
-		g.noteJam(now, now.Sub(p.entered)-p.distance-l.slope.slowness-g.disks())
+		g.noteJam(now, now.Sub(p.entered)-p.distance-l.slope.slowness)
 		g.restore(now, p)
 		if g.end(now, p); l.long() && g.hasHeadroom(l) || g.recovering(l) { // It counts twice, so the credits more than double each time that they turn over.
 			g.end(now, p)

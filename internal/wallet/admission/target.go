@@ -26,10 +26,6 @@ const (
 	// On a full machine an order spends longer by fullWait before it has a credit, and after it has given that back.
 	fullWait = 50 * time.Millisecond
 
-	// A payment waits for about so many syncs in a row: at each hop for one under way and its own, and for the notaries'.
-	syncsPerPayment = 14
-	mostForDisks    = time.Second
-
 	// Target is about what a payment takes on a busy network that has room. A time within noQueue of the usual shows no queue.
 	Target  = 450 * time.Millisecond
 	noQueue = 100 * time.Millisecond
@@ -42,22 +38,7 @@ type times struct {
 	took      time.Duration // A moving average,
 	timed     int           // of so many.
 	usualTook time.Duration // The same with no queue. It falls quickly, and rises slowly, and never in overload.
-	sync      time.Duration // What each of our ledger's takes, if they are slow.
 }
-
-// SetSyncTime takes our ledger's word of how long its syncs take.
-func (g *Gate[P]) SetSyncTime(each time.Duration) { g.sync = min(max(each, 0), mostForDisks) }
-
-// disks is what slow ones add to a payment, however few are under way. Only our own ledger tells us in time, so it stands for all.
-// A surge gets no such allowance, since its writes may be what has made them slow.
-func (g *Gate[P]) disks() time.Duration {
-	if g.sync == 0 || g.surge() || g.Lag() >= starvedLag {
-		return 0
-	}
-	return min(syncsPerPayment*g.sync, mostForDisks)
-}
-
-func (g *Gate[P]) target() time.Duration { return g.queueTarget() + g.disks() }
 
 // targetFor is shorter for a payment with a near deadline. It stays above what its lane takes with no queue, which must be known, or the credits would dwindle.
 func (g *Gate[P]) targetFor(p *Place[P]) time.Duration {
@@ -65,7 +46,7 @@ func (g *Gate[P]) targetFor(p *Place[P]) time.Duration {
 		return g.target()
 	}
 	unqueued := max(p.lane.usualTook, leastUsual) + noQueue
-	return min(g.queueTarget(), max(p.Given/queueShare, unqueued)) + g.disks()
+	return min(g.target(), max(p.Given/queueShare, unqueued))
 }
 
 // reviewLeniency keeps near deadlines from making a line that is refused. A way that has become slower looks like a queue at first, and needs all its credits.
@@ -75,8 +56,8 @@ func (l *lane[P]) reviewLeniency(elapsed time.Duration) {
 	}
 }
 
-// queueTarget is short in a surge on a full machine even before we refuse, or the busiest wallets alone would make room for all the others.
-func (g *Gate[P]) queueTarget() time.Duration {
+// target is short in a surge on a full machine even before we refuse, or the busiest wallets alone would make room for all the others.
+func (g *Gate[P]) target() time.Duration {
 	usual := max(g.usualTook, leastUsual)
 	switch {
 	case g.surge() && g.Lag() > 0:

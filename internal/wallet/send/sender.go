@@ -219,7 +219,6 @@ func (s *Sender) Ready() protocol.Instant {
 	s.Submit()
 	s.followEra()
 	s.gate.SetNotariesBehind(s.market.NotariesBehind())
-	s.gate.SetSyncTime(s.home.SyncTime())
 	s.gate.EndRound(s.now)
 	s.shed()
 	s.tellKept()

@@ -16,9 +16,6 @@ func (c *Client) Beat() time.Duration { return c.beat.OfEntries(c.Ledger.Bounds(
 // AnswerBeat is the time for which notaries want answers gathered, as the ledger has passed that on.
 func (c *Client) AnswerBeat() time.Duration { return protocol.BeatWithin(c.beat.Every) }
 
-// SyncTime is how long the leader says that its syncs take, or zero if they are quick. It tells only its wallet.
-func (c *Client) SyncTime() time.Duration { return c.syncs.Take }
-
 // Departures are when what is held for the ledger's entries leaves.
 type Departures protocol.Beat
 

@@ -48,8 +48,7 @@ type Client struct {
 	unsure  flow.Queue[uint64] // Such claims, by member, once their pause is over.
 	resumed protocol.Instant   // When some of those were last repeated.
 	line    line
-	beat    protocol.Beat  // The leader's, if it has told us.
-	syncs   protocol.Syncs // Likewise.
+	beat    protocol.Beat // The leader's, if it has told us.
 	hurry   flow.Hurry
 	gauge   gauge
 	fence   fence
@@ -153,10 +152,6 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 	case *protocol.Beat:
 		if from == c.leader {
 			c.beat = *m
-		}
-	case *protocol.Syncs:
-		if from == c.leader {
-			c.syncs = *m
 		}
 	case *protocol.Taken:
 		if from == c.leader {

@@ -164,7 +164,7 @@ func (c *Client) restartLine() {
 		r, _ := l.held.Pop()
 		r.held = false
 	}
-	l.told, c.beat, c.syncs = 0, protocol.Beat{}, protocol.Syncs{}
+	l.told, c.beat = 0, protocol.Beat{}
 	l.window.Restart()
 	l.window.Trip = 2 * c.Ledger.Bounds().Message
 	c.gauge.awaited, c.gauge.padding = false, 0
