@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -56,5 +57,31 @@ func TestOneSendersLateOrdersKeepOutOnlyItsOwn(t *testing.T) {
 	}
 	if refusal := c.orderWith(time.Second, 1, 0); refusal != "" {
 		t.Errorf("another's is refused as %s", refusal)
+	}
+}
+
+// The wallet has nothing else to do, and has yet to ask its ledger anything, so it is not behind.
+func TestOneBatchOfExpiredOrdersKeepsNoTimelyOneOutOfAnIdleWallet(t *testing.T) {
+	bugs.Open(t, 8062, bugs.Always)
+	const timely = 20
+	for _, expired := range []int{0, 300} {
+		var batch []client.Order
+		for sender := range expired + timely {
+			left := 1900 * time.Millisecond
+			if sender < expired {
+				left = -time.Second
+			}
+			batch = append(batch, client.Order{Key: "k", Sender: fmt.Sprint("A:", sender), Receiver: "B:0", Amount: 1, MaxCost: 9, Deadline: clock.Add(left).Time()})
+		}
+		c, taken := newCounter(t), 0
+		c.batch(batch...)
+		for _, p := range c.payments {
+			if p.Deadline > clock {
+				taken++
+			}
+		}
+		if taken != timely {
+			t.Errorf("behind %d expired orders, %d of %d timely ones are taken, and %d senders count as late", expired, taken, timely, len(c.late))
+		}
 	}
 }
