@@ -36,3 +36,7 @@ It costs such a restore one more reading of the history, and memory for one segm
 
 **What remains** is worse damage, such as a lost sector, and damage to a footer, to the open segment, or to a part that the copy needs in order to open. The block that stands for lost records is still not built.
 The three tests that flipped one bit now flip eight bytes in a row, since they would otherwise no longer reach their cases. Their assertions are the same.
+
+## A review
+
+The three tests are as strict as they were. Their assertions are unchanged, and the one that expects a refusal shows that eight bytes are beyond repair. The case of one recent bad bit has its own test, which now demands every record. The other tests of rot still flip one bit.

@@ -17,3 +17,6 @@ Between 10% and 30% idle they now need a sign that the pair may go on trading pl
 So such a machine may make one needless takeover for each pair before it waits. Under 10% idle the wait is as it was. We have not played `national` with this.
 
 **What to try.** Have a replaced node say whether its machine was short of CPU, which it knows, and wait only then.
+
+**A review.** The old marked test runs unchanged as an ordinary one, and the new marked one has the same limit of 2 s. Its case of loss has one lossy line, so no test holds two lossy lines to 2 s. 8040 says why.
+`TestANodeThatHasJustTakenOverOnFullMachinesIsGivenTime` is stricter for a node that waits, which must now have 8 s where it had to have over 1. But a pair's first node had lost its lower bound, so nothing checked its 0.8 s more. It must again have over 1 s, and at most 1.5.

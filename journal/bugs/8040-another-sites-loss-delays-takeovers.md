@@ -21,3 +21,5 @@ We turned down letting a stall end that wait. At 20% loss each way, three sendin
 **Cost.** A leader knows that its own line is full only once each follower's link has needed a repeat. We have not played the table of full lines again.
 
 **On processes.** With 10% loss at the other site, the partner was ready 0.24 and 0.17 s after a kill, and 0.78 s after a cut. With 20% loss on the leader's own line, where local payments took up to 2 s, it took 3.1 s after a kill and 7.7 s after a cut. These are single runs on shared cores.
+
+**A review.** The test of a lossy line now has both lines lossy, with the same bounds of 3 to 5 s. That is as strict. Its old case, with one lossy line, is what this fix changes, and `TestLossDoesNotDelayATakeoverByAPartnerWhoseLineIsSound` holds such a line to 1 s.

@@ -41,3 +41,6 @@ A fix needs the receiver's ledger to find a payment without its ID, as [bug 844]
 Until then, create `restored` in any copy that is put back, as [the guide](../../docs/guides/ledger.md#restore-a-ledger-from-a-backup) says.
 
 **The fix** has two parts. A ledger that is put back without a word [stops](../eras.md) as soon as any member shows what it has lost. And every nonce is now fresh, so even if no member remembers, as in the first test, a repeat is a new payment, and the lost verdict cannot settle it.
+
+**A review.** `TestDisksThatArePutBackWithoutAWordAreRefused` was changed to stop the notaries before the wrong disks start, since a registrar's head mostly stopped the ledger before the connector's did. No assertion changed. With old disks it must still be the connector that stops every replica, and `TestNotariesStopALedgerThatHasGoneBackWhileItsCallersAreDown` has the registrars' part.
+But with the notaries down no atomic repeat could be paid in any case, so only the universal ones test that no key pays twice. Old disks need that, and empty ones do not, so those have their notaries up again.

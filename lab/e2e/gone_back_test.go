@@ -57,7 +57,7 @@ func (p *payroll) confirmed() []client.Order {
 }
 
 // Under load, every replica of the sender's ledger is given an old disk or an empty one. The wallet's folder goes back with them,
-// the notaries are down and the connector restarts, so all that shows the loss is the connector's file of heads. No key may pay twice.
+// the connector restarts, and for old disks the notaries are down, so all that shows that loss is the connector's file of heads. No key may pay twice.
 func TestDisksThatArePutBackWithoutAWordAreRefused(t *testing.T) {
 	slow.Test(t)
 	for _, replicas := range []int{1, 3} {
@@ -132,7 +132,9 @@ func putBackWithoutAWord(t terminal, replicas int, old bool) {
 	b.up("K")
 	b.wait("B/wallet")
 	notaries := b.net.Directory.Names(config.Notary)
-	b.down(notaries...)
+	if old { // A registrar's head would stop it before the connector's.
+		b.down(notaries...)
+	}
 	b.up(firm...)
 	before := received()
 	repeats, cancel := context.WithTimeout(t.Context(), 3*time.Second)
@@ -164,7 +166,9 @@ func putBackWithoutAWord(t terminal, replicas int, old bool) {
 
 	// The right disks are found. Nothing is lost, and the era goes on.
 	b.down(firm...)
-	b.up(notaries...)
+	if old {
+		b.up(notaries...)
+	}
 	each(ledger, "rm -r DATA && cp -a DATA.right DATA")
 	b.up(firm...)
 	b.wait(append(firm, "K")...)

@@ -34,7 +34,7 @@ type disaster struct {
 	toldPaid     map[protocol.PaymentID]*order
 	toldRefunded map[protocol.PaymentID]bool
 	onceRefunded map[protocol.PaymentID]bool // A ledger has shown a universal hop of it as refunded, which a restore may since have lost.
-	onceReplayed map[protocol.PaymentID]bool // A universal hop of it has been shown to its origin after a restore, with no proof.
+	onceReplayed map[protocol.PaymentID]bool // A universal hop of it has been shown to its origin with no proof, while a restore was still to come.
 	// waived says that an operator has opened a ledger without some connector. A final answer may then turn into paid.
 	waived bool
 	gone   *machine // A connector that never comes back, and so keeps what it was paid.

@@ -24,7 +24,7 @@ func (d *disaster) heard(o *order, answer client.Payment) {
 
 // noteUnpaid takes every message as it is sent.
 func (d *disaster) noteUnpaid(message wire.Value) {
-	if m, ok := message.(*protocol.Replay); ok && m.Terms.Mode == protocol.Universal && m.Proof == nil && !m.Refunded && !m.Prices {
+	if m, ok := message.(*protocol.Replay); ok && m.Terms.Mode == protocol.Universal && m.Proof == nil && !m.Refunded && !m.Prices && d.counts["restores"] < len(d.restored) {
 		d.onceReplayed[m.Terms.ID()] = true
 	}
 	if m, ok := message.(*protocol.Changes); ok {

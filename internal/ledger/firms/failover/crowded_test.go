@@ -73,11 +73,13 @@ func TestANodeThatHasJustTakenOverOnFullMachinesIsGivenTime(t *testing.T) {
 		for ; len(m.chosen) < 2 && took < time.Minute; took += tick {
 			pass("C/1")
 		}
-		most := time.Second
-		if c.crowding == 80 && c.settled == 0 {
-			most = 1500 * time.Millisecond
+		least, most := time.Duration(0), time.Second
+		if c.waits {
+			least, most = 8*time.Second, 10*time.Second
+		} else if c.crowding == 80 && c.settled == 0 {
+			least, most = time.Second+tick, 1500*time.Millisecond
 		}
-		if c.waits && took < 8*time.Second || !c.waits && took > most || took > 10*time.Second {
+		if took < least || took > most {
 			t.Errorf("if %s, it is replaced after %v", name, took)
 		}
 	}
