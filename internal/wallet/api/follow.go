@@ -21,6 +21,11 @@ func (c core) Present(ctx context.Context) (uint64, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Cursor(), nil) })
 }
 
+// Furthest is that of the wallet.
+func (c core) Furthest(ctx context.Context) (uint64, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Furthest(), nil) })
+}
+
 // Era is the one that the wallet's ledger is in.
 func (c core) Era(ctx context.Context) (protocol.EraID, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[protocol.EraID]) { done(w.Eras().Current().ID, nil) })

@@ -119,7 +119,23 @@ func (s *Server) createBill(r *call.Request) (any, error) {
 	}))
 }
 
-func (s *Server) listBills(r *call.Request) (any, error) { return list[Bill](s, r, records.Bills) }
+// listBills reads a page again if it had to wait for the count of a bill in it.
+func (s *Server) listBills(r *call.Request) (any, error) {
+	p, err := s.auth.Authorize(r)
+	if err != nil {
+		return nil, err
+	}
+	before := s.rows.Peek()
+	page, ids, err := pageOf[Bill](s, r, p, records.Bills)
+	open := acceptances(before, ids...)
+	if err != nil || len(open) == 0 {
+		return page, err
+	}
+	if err := s.awaitCount(r.Context(), open); err != nil {
+		return nil, err
+	}
+	return listFor[Bill](s, r, p, records.Bills)
+}
 
 // An invoice is what a sender's wallet needs to know. Whoever has a bill's URL may read it.
 type invoice struct {

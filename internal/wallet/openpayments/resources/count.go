@@ -17,7 +17,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// This file counts what bills are paid. No offer and no request waits for it: until a payment is
+// This file counts what bills are paid. No offer waits for it: until a payment is
 // counted it keeps its room in the bill, and a count that has been shown is never taken back.
 
 const (

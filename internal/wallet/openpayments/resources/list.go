@@ -30,17 +30,23 @@ func list[R any, P resource[R]](s *Server, r *call.Request, k records.Kind) (any
 }
 
 func listFor[R any, P resource[R]](s *Server, r *call.Request, p *auth.Pass, k records.Kind) (any, error) {
+	page, _, err := pageOf[R, P](s, r, p, k)
+	return page, err
+}
+
+// pageOf also returns the IDs of what a page shows.
+func pageOf[R any, P resource[R]](s *Server, r *call.Request, p *auth.Pass, k records.Kind) (any, []string, error) {
 	query := r.URL.Query()
 	account, err := s.site.AccountAt(query.Get("wallet-address"))
 	if err == nil {
 		err = p.Permit(k, "list", account, p.Grant.Client)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	size, err := strconv.Atoi(cmp.Or(query.Get("first"), query.Get("last"), strconv.Itoa(defaultPage)))
 	if err != nil || size < 1 || size > maxPage || query.Has("first") && query.Has("last") {
-		return nil, call.Invalid("give first or last, from 1 to %d", maxPage)
+		return nil, nil, call.Invalid("give first or last, from 1 to %d", maxPage)
 	}
 	index, cursor, older := k.KeyAmong(p.Grant.Client, ""), query.Get("cursor"), !query.Has("last")
 	if p.Permit(k, "list", account, "") == nil {
@@ -76,7 +82,7 @@ func listFor[R any, P resource[R]](s *Server, r *call.Request, p *auth.Pass, k r
 	})
 	if err == nil && k == records.Payments {
 		if s.checkSuspects(r.Context(), ids...) {
-			return listFor[R, P](s, r, p, k)
+			return pageOf[R, P](s, r, p, k)
 		}
 		err = s.noteListed(r.Context(), ids)
 	}
@@ -89,7 +95,7 @@ func listFor[R any, P resource[R]](s *Server, r *call.Request, p *auth.Pass, k r
 	if len(ids) > 0 {
 		page["startCursor"], page["endCursor"] = ids[0], ids[len(ids)-1]
 	}
-	return call.Object{"pagination": page, "result": views}, err
+	return call.Object{"pagination": page, "result": views}, ids, err
 }
 
 // A fairLock goes round the names that are waiting for it, however many wait under each.

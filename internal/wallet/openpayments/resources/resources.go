@@ -38,6 +38,8 @@ type Wallet interface {
 	Answer(ctx context.Context, answers []Answer) ([]*client.Error, error)
 	// Present is the cursor up to which the wallet has told of what has ended.
 	Present(ctx context.Context) (uint64, error)
+	// Furthest is a cursor beyond which it has told of nothing, even out of turn.
+	Furthest(ctx context.Context) (uint64, error)
 	// Eras is the ledger's lineage.
 	Eras(ctx context.Context) (protocol.Lineage, error)
 	// Reopened is a cursor beyond all that a restored ledger had put back when it opened. It is unavailable until then.
@@ -87,8 +89,8 @@ func (s *Server) Routes() map[string]call.Handler {
 	return map[string]call.Handler{
 		"POST /op/incoming-payments":               s.createBill,
 		"GET /op/incoming-payments":                s.listBills,
-		"GET /op/incoming-payments/{id}":           s.recalling(records.Bills, s.retrieving(s.getBill)),
-		"POST /op/incoming-payments/{id}/complete": s.recalling(records.Bills, s.retrieving(s.completeBill)),
+		"GET /op/incoming-payments/{id}":           s.recalling(records.Bills, s.retrieving(s.onceCounted(s.getBill))),
+		"POST /op/incoming-payments/{id}/complete": s.recalling(records.Bills, s.retrieving(s.onceCounted(s.completeBill))),
 		"POST /op/quotes":                          s.createQuote,
 		"GET /op/quotes/{id}":                      s.getQuote,
 		"POST /op/outgoing-payments":               s.createPayment,
