@@ -2,7 +2,8 @@
 
 **The problem.** `national` had passed only a tenth of its target, and no run said whether its machines were busy, waiting or held up by a few.
 
-**The decision.** In the first run they were busy, and nearly half of their work was the kernel's, so we gave each less to do, by sending fewer packets first. In the second they carry the rate with a third of their time idle, and **the mark of 99% within a second is still missed.** What is left is waiting for the beat, the start, and machines whose hosts take their CPU. [Two later runs](#the-third-and-fourth-runs) spent idle time on shorter waits, had worse hosts, and did worse. [On the same hosts that code was far better](#the-last-runs), and passed for a minute. Over five minutes it pays 96.5 to 98.5% within a second, whatever the rate.
+**The decision.** In the first run they were busy, and nearly half of their work was the kernel's, so we gave each less to do, by sending fewer packets first. From the second on they carry the rate with a third of their time idle, and what is left is waiting for the beat, and machines whose hosts take their CPU.
+On busy hosts, [runs of five minutes](#the-last-runs) paid 96.5 to 98.5% within a second. **On quiet hosts [the newest passed](#after-the-fixes-of-release-44).**
 
 ## The table
 
@@ -100,6 +101,43 @@ These are as the third, with the load 105 to 120 s after the nodes. The first th
 It missed both marks of time: 92.5% within a second before the first fault, and 98.2% from 160 s. The second cut took the first notary's machine, which may not have been the busiest. It ran beside the run at 50 million, on other machines of the same cluster.
 
 **`lost-machines`** never became ready, in two tries: see [bug 2100](bugs/2100-national-with-standbys-never-starts.md). All these runs took 510 core-hours.
+
+## After the fixes of release 4.4
+
+These had the same sizes of machines, whose memory had been written to, and default settings. Each column is one audited run with no breach, on different hosts. The last is one machine of 32 cores with one disk.
+
+| | The limit | `national`, 100 million for 60 s (1176ac9b, seed 8101) | The same for 300 s (3e679d8d, seed 8171) | `meridian`, 120 million for 60 s (3e679d8d, seed 8181) |
+|---|---|---|---|---|
+| Result; within a second | | Passed; 99.96% | **Passed;** all but 7 of 8,070,969 | Failed; 87.6% |
+| The nodes' CPU a payment, in the steady part; packets; syncs | 0.18 ms | 2.61 ms; 6.0; 0.71 | 1.96 ms; 5.0; 0.62 | 0.67 ms; 1.2; 0.10 |
+| A typical payment; the slowest 1% | 33 ms | 422 ms; over 702 | 367 ms; over 583 | 358 ms; over 2,056 |
+| **When a phase was over,** in ms: half, 90%, 99%, the last | | | | |
+| The sender's escrow is locked | 5 | 60, 103, 151, 1,220 | 66, 108, 131, 774 | 49, 104, 907, 8,054 |
+| Every hop is | 22 | 184, 276, 365, 1,337 | 173, 253, 328, 865 | 195, 532, 1,528, 8,788 |
+| The first hop has its verdict | 30 | 378, 515, 643, 1,628 | 336, 447, 539, 1,015 | 307, 771, 1,860, 9,083 |
+| The sender holds the receipt | 33 | 422, 565, 702, 1,812 | 367, 484, 583, 1,045 | 358, 909, 2,056, 9,204 |
+| **The machines' time:** computing, kernel, disk, stolen, idle | | 20%, 23%, 6%, 10%, 42% | 17%, 20%, 5%, 4%, 55% | 60%, 14%, 14%, 0%, 12% |
+| The most that a host took; the least idle machine | | 52%; 11% | 35%; 31% | |
+| **Why the last were last** | | They had 5.2 hops and not 4.4, and waited twice as long in each phase. No ledger held 3% of them. | They had 5.6 hops. Forwarding took 214 ms and not 105, and the verdict 231 and not 159. | They came in the disk's slow spells, and waited 2.2 s at the door. |
+
+- **The pass is not shown to be ours.** Its hosts took 4%, where those of the runs that missed took 12 to 20%, and the older code had passed a minute with room that same day. The two were not played by turns. A run of the older code for 300 s paid every honest payment, but we cut off one of its drivers, so it has no audit.
+- **A profile of that run showed what a minute never does.** Once a minute, [closings](closings-that-rest.md) took 30% of the notaries' CPU, on all of them at once.
+- **`national` mostly waits,** at 11 times the limit, with over half of its cores idle. The wait is for beats, which buy the room that slow hosts need.
+- **`meridian` is held by its disk's latency, and not by its bandwidth.** Between spells it has a p99 under 600 ms, at 385 MB a second. About every 30 s the mean write takes 3 to 4 ms and not 0.3, for some 10 s, and [a payment has ten syncs in a row](slow-syncs.md). The same spell failed f2ee2c13 at 58 million in one run of three.
+- **With standbys `national` now starts,** and [the loss of two machines](bugs/8080-two-lost-machines-make-a-large-network-late.md) is the next limit. One run of it was lost by starting its drivers too late. All these runs took 340 core-hours.
+
+These are the other runs on 32 quiet cores, each audited.
+
+| Workload | Before (1176ac9b) | After |
+|---|---|---|
+| `meridian`, 120 million, 60 s: within a second | 92.1, 90.9 and 87.5% | 93.3% at 2a87b7d4, and the run above. At 110 million, 94.4%. |
+| `regional`, 30 million, 60 s, by turns, seed 8131 | Passed | At 2a87b7d4 it collapsed: 21% paid, and 101,217 escrows held too long. Its history was not kept. |
+| … seed 8161 | Late for its first 8 s | Passed at d6884830, with a p99 of 601 ms. Both passed 20 s on seed 8162. |
+| `corridor` on two cores, 27.5 million, 20 s, by turns: the nodes' CPU | Passed; 223 µs | Passed at 2a87b7d4; 205 µs. 3e679d8d passed 28.6 million, and failed 30. |
+| `universal`, 108 million, 20 s, by turns: the nodes' CPU | Passed; 786 µs | Passed at 2a87b7d4; 790 µs. That is before a receiver waited for its origin. |
+| `brink` on `small` at the longest beat, by turns | Passed | Passed at d6884830 |
+
+**We have not excluded that the new code tips over more easily.** On seven noisy cores, 7f7b94dd collapsed in four runs of four, and 1176ac9b in one of two. When both were starved on purpose, the older paid less. Bugs 7960 and 4040 have what was found.
 
 ## The questions
 

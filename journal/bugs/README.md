@@ -712,7 +712,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [1901](1901-false-listing-outlasts-its-cause.md) | B | A listing that is dated ahead, or is a thief's, hides a sleeping connector even after the revocation | an independent check | fixed | `TestAFalseListingDoesNotHideASleepingConnectorForGood` |
 | [1902](1902-busy-after-a-brief-stall.md) | E | After a brief pause or cut, a wallet that takes a few hundred orders a second tells quiet customers that it is `busy` | an independent check | fixed | `TestPaymentsThatComeBackFromAPauseAreNoSurge` |
 | [1920](1920-a-start-above-capacity-does-not-recover.md) | E | A network that starts a little above its capacity pays far less than it can | a benchmark | **open** | `TestAStartJustAboveCapacityRecovers` |
-| [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | **open** | `TestANationalNetworkWithStandbysStarts` |
+| [2100](2100-national-with-standbys-never-starts.md) | D | `national` with standbys never becomes ready on 240 cores | a benchmark | fixed | `TestANodeThatHasJustTakenOverOnFullMachinesIsGivenTime` |
 | [2101](2101-uneven-machines-collapse.md) | B | On uneven machines Meridian collapses at 55 million an hour, and refunds come over a minute late | a benchmark | **open** | `TestMeridianOutlastsNoisyNeighbours` |
 | [2140](2140-a-siege-begins-as-a-surge.md) | E | As a siege begins, its wallet refuses payments on other corridors that wait for their receivers | the simulator | fixed | `TestASiegeThatBeginsCostsOtherCorridorsNothing` |
 | [2141](2141-a-flood-can-miss-unnoticed.md) | E | A notary's second flood can fall on a committee that wallets have left, and the audit may not notice | reading a run's escrows | fixed | `TestDustDoesNotHideThatANotarysFloodHasMissed` |
@@ -1383,5 +1383,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [8023](8023-a-fresh-notary-denies-a-recall.md) | A | After notaries get fresh stores, one old replica disk can lose confirmed transfers | an independent trial | fixed | `TestRegistrarsThatHaveLostTheirStoresDoNotDenyARecall` |
 | [8040](8040-another-sites-loss-delays-takeovers.md) | E | Loss on another site's line delays every takeover by 4 s, even after a kill | an independent trial | fixed | `TestAnotherSitesLossDoesNotMakeAReplicasLineSeemFull` |
 | [8041](8041-an-unheard-connector-delays-takeovers.md) | E | One connector that no wallet has heard from makes every wallet's takeover miss 2 s | an independent trial | fixed | `TestAConnectorThatNobodyHasHeardFromDoesNotDelayAWalletsTakeover` |
+| [8060](8060-a-hung-destination-jams-a-starved-wallet.md) | E | On a wallet that is short of CPU, one hung destination delays or refuses payments to a quiet, sound one | an independent trial | **open** | `TestAHungDestinationLeavesAQuietOnePromptOnAWalletThatIsShortOfCPU` |
+| [8061](8061-a-starved-wallet-sheds-a-stuttering-lane.md) | E | A wallet that is short of CPU refuses about half of a light demand for a destination that keeps stopping | an independent trial | **open** | `TestAStutteringDestinationsLightDemandIsTakenOnAWalletThatIsShortOfCPU` |
+| [8062](8062-one-late-batch-makes-an-idle-wallet-busy.md) | E | One batch of orders that are past their deadlines makes an idle wallet answer `busy` | an independent trial | **open** | `TestOneBatchOfExpiredOrdersKeepsNoTimelyOneOutOfAnIdleWallet` |
+| [8070](8070-a-paid-bill-shows-nothing-received.md) | B | A paid bill shows nothing received while another payer's wallet is down | CI | fixed | `TestABillDoesNotShowTooLittleWhileTheCountIsHeldBack` |
+| [8080](8080-two-lost-machines-make-a-large-network-late.md) | B | The loss of two machines makes a large network late for half a minute, and timely acceptances are refunded | a benchmark | **open** | `TestANationalNetworkOutlastsTwoLostMachines` |
 
 <!-- lab/bugs/list ends here. -->

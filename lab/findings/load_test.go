@@ -57,8 +57,8 @@ func TestEscrowsSettleSoonAfterAPowerCut(t *testing.T) {
 	bench(t, "blackout --seed 1", "held_too_long|timely_unpaid")
 }
 
-func TestANationalNetworkWithStandbysStarts(t *testing.T) {
-	bugs.Open(t, 2100, bugs.Sometimes)
+func TestANationalNetworkOutlastsTwoLostMachines(t *testing.T) {
+	bugs.Open(t, 8080, bugs.Sometimes)
 	slow.Cores(t, 240, "its 8,100 processes cannot start")
-	bench(t, "lost-machines --on national", "Starting")
+	bench(t, "lost-machines --on national --rate 50000000", "")
 }
