@@ -1388,5 +1388,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [8062](8062-one-late-batch-makes-an-idle-wallet-busy.md) | E | One batch of orders that are past their deadlines makes an idle wallet answer `busy` | an independent trial | **open** | `TestOneBatchOfExpiredOrdersKeepsNoTimelyOneOutOfAnIdleWallet` |
 | [8070](8070-a-paid-bill-shows-nothing-received.md) | B | A paid bill shows nothing received while another payer's wallet is down | CI | fixed | `TestABillDoesNotShowTooLittleWhileTheCountIsHeldBack` |
 | [8080](8080-two-lost-machines-make-a-large-network-late.md) | B | The loss of two machines makes a large network late for half a minute, and timely acceptances are refunded | a benchmark | **open** | `TestANationalNetworkOutlastsTwoLostMachines` |
+| [8090](8090-an-early-rebalance-is-refunded.md) | E | A rebalance just after a treasury is set up is refunded | CI | fixed | `TestARebalanceNeedNotWaitForTheFirstSweep` |
 
 <!-- lab/bugs/list ends here. -->

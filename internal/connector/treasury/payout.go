@@ -50,7 +50,8 @@ func (k *Keeper) orderOf(p *client.Payout) (client.Order, error) {
 }
 
 // checkAccount refuses a treasury account from which money could not be swept. Only its token shows that the name is still ours.
-func (k *Keeper) checkAccount(ctx context.Context, ledger string) error {
+// One that is to receive is made to accept, since the first sweep may not have come yet.
+func (k *Keeper) checkAccount(ctx context.Context, ledger string, receives bool) error {
 	wallet, err := k.walletOf(ledger)
 	if err != nil {
 		return err
@@ -59,13 +60,16 @@ func (k *Keeper) checkAccount(ctx context.Context, ledger string) error {
 	if err == nil && found.Standing != "active" {
 		return refuse(protocol.AccountFrozen, "the treasury account %s is %.20s: ask its provider", k.Address(ledger), found.Standing)
 	}
+	if err == nil && receives && !found.AutoAccept {
+		err = wallet.SetAutoAccept(ctx, k.Address(ledger), true)
+	}
 	return explain(ledger, err)
 }
 
 // checkReceiver is checkAccount for a payout to the connector itself, under either of its names.
 func (k *Keeper) checkReceiver(ctx context.Context, address string) error {
 	if to, _ := protocol.ParseAddress(address); to.Account == k.Config().Principal().Name || address == k.Address(to.Ledger) {
-		return k.checkAccount(ctx, to.Ledger)
+		return k.checkAccount(ctx, to.Ledger, true)
 	}
 	return nil
 }
@@ -161,7 +165,7 @@ func (p *payout) putBack(ctx context.Context, unknown error) error {
 
 // bringAgain brings all that the caller allows, since today's quote says nothing of what a lost payment cost.
 func (p *payout) bringAgain(ctx context.Context) error {
-	if err := p.keeper.checkAccount(ctx, p.From); err != nil {
+	if err := p.keeper.checkAccount(ctx, p.From, false); err != nil {
 		return err
 	}
 	allowed, err := p.allowed(ctx)
@@ -215,7 +219,7 @@ func (p *payout) prepare(ctx context.Context, f *funding) (o client.Order, err e
 			return o, err
 		}
 	}
-	if err := cmp.Or(p.keeper.checkReceiver(ctx, p.To), p.keeper.checkAccount(ctx, p.From)); err != nil {
+	if err := cmp.Or(p.keeper.checkReceiver(ctx, p.To), p.keeper.checkAccount(ctx, p.From, false)); err != nil {
 		return o, err
 	}
 	return o, f.bring(ctx, cmp.Or(o.Send, o.MaxCost))
